@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>lamplighter</groupId>
+    <artifactId>lamplighter-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lamplighter-protocol</artifactId>
+  <description>The protocol: state machines that are handed time, randomness and a bucket.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,37 @@
+package lamplighter.protocol;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+
+/** All that a state machine is handed from outside. Only start-up code and the simulator make one. */
+public record Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events) {
+    public LocalTick now() {
+        return scheduler.now();
+    }
+
+    public boolean elapsed(LocalTick since, Duration duration) {
+        return now().nanos() - since.nanos() >= duration.toNanos();
+    }
+
+    public Scheduler.Timer after(Duration delay, Runnable task) {
+        return scheduler.after(delay, task);
+    }
+
+    /** Between half the duration and all of it, so that nodes that failed together do not retry together. */
+    public Duration jitter(Duration duration) {
+        return Duration.ofNanos((long) (duration.toNanos() * random.nextDouble(0.5, 1)));
+    }
+
+    /** 64 random bits as text: names an incarnation or a write. */
+    public String uniqueId() {
+        return HexFormat.of().toHexDigits(random.nextLong());
+    }
+
+    public void report(Event event, String message) {
+        events.report(event, message);
+    }
+}

@@ -1,0 +1,13 @@
+package lamplighter.protocol.bucket;
+
+import lamplighter.protocol.time.StoreTime;
+
+/** The answer to a get. {@code now} is the reply's {@code Date}. */
+public sealed interface GetResult permits GetResult.Found, GetResult.Unchanged, GetResult.Missing, Failure {
+    record Found(byte[] body, ETag tag, StoreTime modified, StoreTime now) implements GetResult {}
+
+    record Unchanged(StoreTime now) implements GetResult {}
+
+    /** No such key, or no such bucket. */
+    record Missing(StoreTime now) implements GetResult {}
+}

@@ -1,0 +1,21 @@
+package lamplighter.protocol.time;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Stamped by the store, often in whole seconds; comparable across boxes. */
+public record StoreTime(@JsonValue long epochMillis) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public StoreTime {}
+
+    public Duration since(StoreTime earlier) {
+        return Duration.ofMillis(epochMillis - earlier.epochMillis);
+    }
+
+    @Override
+    public String toString() {
+        return Instant.ofEpochMilli(epochMillis).toString();
+    }
+}
