@@ -1,0 +1,83 @@
+package lamplighter.node;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Location;
+import lamplighter.s3.S3Config;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The flags that name the bucket. What they leave out comes from the usual AWS variables and files. */
+public final class BucketOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(
+            names = "--bucket",
+            required = true,
+            paramLabel = "s3://NAME[/PREFIX]",
+            converter = LocationConverter.class,
+            description = "The cluster's bucket.")
+    private Location location;
+
+    @Option(
+            names = "--endpoint",
+            paramLabel = "URL",
+            converter = EndpointConverter.class,
+            description = "The store's address, unless it is AWS.")
+    private @Nullable URI endpoint;
+
+    @Option(
+            names = "--bare-etags",
+            hidden = true,
+            description = "Sends entity tags without quotes, as some releases of Ceph need.")
+    private boolean bareTags;
+
+    public Location location() {
+        return location;
+    }
+
+    public S3Config config() {
+        var aws = new AwsEnvironment(System.getenv());
+        try {
+            return new S3Config(
+                    location,
+                    endpoint != null ? endpoint : aws.endpoint().orElse(null),
+                    aws.region(),
+                    aws.credentials(),
+                    aws.caBundle().orElse(null),
+                    bareTags);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), "In the AWS settings: " + e.getMessage(), e);
+        }
+    }
+
+    /** The same flags, for a child process. */
+    public List<String> arguments() {
+        List<String> arguments = new ArrayList<>(List.of("--bucket=" + location));
+        if (endpoint != null) {
+            arguments.add("--endpoint=" + endpoint);
+        }
+        if (bareTags) {
+            arguments.add("--bare-etags");
+        }
+        return arguments;
+    }
+
+    static final class LocationConverter extends Parsing<Location> {
+        LocationConverter() {
+            super(Location::parse);
+        }
+    }
+
+    static final class EndpointConverter extends Parsing<URI> {
+        EndpointConverter() {
+            super(AwsEnvironment::parseEndpoint);
+        }
+    }
+}

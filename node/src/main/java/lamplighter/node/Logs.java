@@ -1,0 +1,83 @@
+package lamplighter.node;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.System.Logger.Level;
+import java.time.Clock;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.logging.Handler;
+import java.util.logging.LogManager;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import lamplighter.protocol.Event;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the protocol's events, {@link System.Logger} and the libraries' loggers to standard error, a line each. */
+public final class Logs {
+    private record Settings(LogFormat format, Level level, Clock clock) {}
+
+    /** Held, because the logging framework forgets the level of a logger that nobody holds. */
+    private static final Logger OURS = Logger.getLogger("lamplighter");
+
+    private static volatile Settings settings = new Settings(LogFormat.TEXT, Level.INFO, Clock.systemUTC());
+
+    private Logs() {}
+
+    /** Libraries log only their warnings and errors. */
+    public static void install(LogFormat format, Level level, Clock clock) {
+        settings = new Settings(format, level, clock);
+        LogManager.getLogManager().reset();
+        Logger root = Logger.getLogger("");
+        root.setLevel(java.util.logging.Level.WARNING);
+        root.addHandler(new Bridge());
+        OURS.setLevel(java.util.logging.Level.parse(Integer.toString(level.getSeverity())));
+    }
+
+    static void event(String node, Event event, String message) {
+        write(event.level(), node, name(event), message);
+    }
+
+    static String name(Event event) {
+        return event.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static void write(Level level, @Nullable String node, String event, String message) {
+        Settings now = settings;
+        if (level.getSeverity() >= now.level().getSeverity()) {
+            System.err.println(now.format().line(now.clock().instant(), level, node, event, message));
+        }
+    }
+
+    private static final class Bridge extends Handler {
+        private final SimpleFormatter formatter = new SimpleFormatter();
+
+        @Override
+        public void publish(LogRecord entry) {
+            String logger = Objects.requireNonNullElse(entry.getLoggerName(), "");
+            String message = Objects.requireNonNullElse(formatter.formatMessage(entry), "");
+            if (entry.getThrown() != null) {
+                var trace = new StringWriter();
+                entry.getThrown().printStackTrace(new PrintWriter(trace));
+                message += ": " + trace.toString().strip();
+            }
+            write(level(entry.getLevel().intValue()), null, logger.substring(logger.lastIndexOf('.') + 1), message);
+        }
+
+        private static Level level(int severity) {
+            for (Level level : new Level[] {Level.ERROR, Level.WARNING, Level.INFO}) {
+                if (severity >= level.getSeverity()) {
+                    return level;
+                }
+            }
+            return Level.DEBUG;
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void close() {}
+    }
+}

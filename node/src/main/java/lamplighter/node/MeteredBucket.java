@@ -1,0 +1,84 @@
+package lamplighter.node;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.Consumer;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and times every call to the bucket. */
+final class MeteredBucket implements Bucket {
+    private final Bucket bucket;
+    private final Counter requests;
+    private final Histogram latency;
+
+    MeteredBucket(Bucket bucket, PrometheusRegistry registry) {
+        this.bucket = bucket;
+        requests = Counter.builder()
+                .name("lamplighter_bucket_requests_total")
+                .help("Calls to the bucket, by kind and outcome.")
+                .labelNames("kind", "outcome")
+                .withoutExemplars()
+                .register(registry);
+        latency = Histogram.builder()
+                .name("lamplighter_bucket_request_seconds")
+                .help("How long calls to the bucket took, failed ones included.")
+                .labelNames("kind")
+                .classicOnly()
+                .classicUpperBounds(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5)
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    @Override
+    public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        bucket.get(key, known, metered("get", reply));
+    }
+
+    @Override
+    public void put(Write write, Consumer<PutResult> reply) {
+        bucket.put(write, metered("put", reply));
+    }
+
+    @Override
+    public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+        bucket.list(prefix, continuation, metered("list", reply));
+    }
+
+    @Override
+    public void delete(String key, Consumer<DeleteResult> reply) {
+        bucket.delete(key, metered("delete", reply));
+    }
+
+    private <R> Consumer<R> metered(String kind, Consumer<R> reply) {
+        long sentNanos = System.nanoTime();
+        return result -> {
+            latency.labelValues(kind).observe((System.nanoTime() - sentNanos) / 1e9);
+            requests.labelValues(kind, outcome(result)).inc();
+            reply.accept(result);
+        };
+    }
+
+    private static String outcome(Object result) {
+        return switch (result) {
+            case Failure failure ->
+                switch (failure.kind()) {
+                    case THROTTLED -> "throttled";
+                    case UNAVAILABLE -> "unavailable";
+                    case REJECTED -> "rejected";
+                };
+            case PutResult.Refused _ -> "refused";
+            case GetResult.Unchanged _ -> "unchanged";
+            case GetResult.Missing _ -> "missing";
+            default -> "ok";
+        };
+    }
+}

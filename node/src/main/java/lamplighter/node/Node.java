@@ -1,0 +1,69 @@
+package lamplighter.node;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Events;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.s3.S3Bucket;
+import lamplighter.s3.S3Config;
+
+/**
+ * The real world behind a {@link Context}: a protocol thread, an S3 bucket, logs and metrics. A process may hold
+ * several; each costs one daemon thread.
+ */
+public final class Node implements AutoCloseable {
+    private final ProtocolThread thread = new ProtocolThread();
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final S3Bucket s3;
+    private final Context context;
+
+    /** @param wallClock dates signatures; no decision depends on it */
+    public Node(Role role, String name, S3Config config, Clock wallClock) {
+        s3 = new S3Bucket(config, role.userAgent(name), wallClock, thread.loop(), thread);
+        Bucket bucket = s3;
+        Events events = (event, message) -> Logs.event(name, event, message);
+        if (role.hasMetrics()) {
+            bucket = new MeteredBucket(bucket, metrics);
+            events = new MeteredEvents(events, metrics);
+            ProcessMetrics.register(metrics);
+        }
+        context = new Context(thread, bucket, new SecureRandom(), events);
+    }
+
+    public Context context() {
+        return context;
+    }
+
+    public PrometheusRegistry metrics() {
+        return metrics;
+    }
+
+    /** Starts work on the protocol thread; the future completes when the work calls back. */
+    public <T> CompletableFuture<T> start(Consumer<Consumer<T>> work) {
+        var result = new CompletableFuture<T>();
+        thread.execute(() -> work.accept(result::complete));
+        return result;
+    }
+
+    /** Reads something that only the protocol thread may touch. */
+    public <T> CompletableFuture<T> ask(Supplier<T> question) {
+        return start(reply -> reply.accept(question.get()));
+    }
+
+    /** Makes the bucket if it is missing, and waits. Empty once it exists. */
+    public Optional<Failure> createBucket() {
+        return start(s3::createIfMissing).join();
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+}

@@ -1,0 +1,23 @@
+package lamplighter.node;
+
+import java.util.function.Function;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Makes a picocli converter of a parser, so that the parser's complaint reaches the user as it was written. */
+public abstract class Parsing<T> implements ITypeConverter<T> {
+    private final Function<String, T> parser;
+
+    protected Parsing(Function<String, T> parser) {
+        this.parser = parser;
+    }
+
+    @Override
+    public final T convert(String text) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+}

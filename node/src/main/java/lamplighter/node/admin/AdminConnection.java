@@ -1,0 +1,139 @@
+package lamplighter.node.admin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.concurrent.Future;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one client's requests, one at a time, to their routes. A client that pipelines or dawdles is closed. */
+final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private final Channel channel;
+    private final List<Route> routes;
+    private final Access access;
+    private final Duration patience;
+    /** Set while we wait for a request. */
+    private @Nullable Future<?> deadline;
+
+    AdminConnection(Channel channel, List<Route> routes, Access access, Duration patience) {
+        this.channel = channel;
+        this.routes = routes;
+        this.access = access;
+        this.patience = patience;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        awaitRequest();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (deadline != null) {
+            deadline.cancel(false);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        if (deadline == null) {
+            close();
+            return;
+        }
+        deadline.cancel(false);
+        deadline = null;
+        switch (request.decoderResult().cause()) {
+            case null -> decode(request);
+            case TooLongHttpLineException _ -> refuse(request, 414, "the request line is too long");
+            case TooLongHttpHeaderException _ -> refuse(request, 431, "the headers are too large");
+            default -> refuse(request, 400, "the request is not valid HTTP");
+        }
+    }
+
+    private void decode(FullHttpRequest request) {
+        String path;
+        Map<String, List<String>> query;
+        try {
+            var target = new QueryStringDecoder(request.uri());
+            path = target.path();
+            query = target.parameters();
+        } catch (IllegalArgumentException _) {
+            refuse(request, 400, "the URL has a bad % escape");
+            return;
+        }
+        boolean read =
+                request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+        switch (access.judge(read, path, request.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+            case ALLOWED -> dispatch(request, read ? "GET" : request.method().name(), path, query);
+            case SWITCHED_OFF -> bare(request).error(403, "this needs a token; start the node with --admin-token");
+            case WRONG_TOKEN ->
+                bare(request)
+                        .header("www-authenticate", read ? "Basic realm=\"lamplighter\"" : "Bearer")
+                        .error(401, "this needs the admin token, as Authorization: Bearer TOKEN");
+        }
+    }
+
+    private void dispatch(FullHttpRequest request, String method, String path, Map<String, List<String>> query) {
+        List<Route> matching =
+                routes.stream().filter(each -> each.matches(path)).toList();
+        for (Route route : matching) {
+            if (route.method().equals(method)) {
+                run(route, new Exchange(channel, request, route.rest(path), query, this::awaitRequest));
+                return;
+            }
+        }
+        if (matching.isEmpty()) {
+            bare(request).error(404, "no such path");
+        } else {
+            String allowed = matching.stream().map(Route::method).distinct().collect(joining(", "));
+            bare(request).header("allow", allowed).error(405, "this path takes " + allowed);
+        }
+    }
+
+    private static void run(Route route, Exchange exchange) {
+        try {
+            route.handler().accept(exchange);
+        } catch (RuntimeException e) {
+            System.getLogger(AdminServer.class.getName()).log(Level.ERROR, route.pattern() + " failed", e);
+            exchange.error(500, "the request failed; see the node's log");
+        }
+    }
+
+    private Exchange bare(FullHttpRequest request) {
+        return new Exchange(channel, request, "", Map.of(), this::awaitRequest);
+    }
+
+    private void refuse(FullHttpRequest request, int status, String why) {
+        new Exchange(channel, request, "", Map.of(), this::close)
+                .header("connection", "close")
+                .error(status, why);
+    }
+
+    private void awaitRequest() {
+        if (channel.isOpen()) {
+            deadline = channel.eventLoop().schedule(this::close, patience.toMillis(), MILLISECONDS);
+        }
+    }
+
+    private void close() {
+        var _ = channel.close();
+    }
+}

@@ -1,0 +1,147 @@
+package lamplighter.node.admin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.PreferHeapByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.timeout.WriteTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.node.HostPort;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's admin port. Handlers run on the process's one admin thread, never on the protocol thread, so a flood of
+ * admin requests costs no beat. They must not block: one that needs the protocol's state answers from a callback.
+ */
+public final class AdminServer implements AutoCloseable {
+    private static final EventLoopGroup THREAD =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin", true), NioIoHandler.newFactory());
+
+    private final InetSocketAddress address;
+    private final Access access;
+    private final Limits limits;
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private final ChannelGroup channels = new DefaultChannelGroup(THREAD.next());
+
+    public AdminServer(InetSocketAddress address, @Nullable String token) {
+        this(address, new Access(address.getAddress().isLoopbackAddress(), token), Limits.DEFAULT);
+    }
+
+    AdminServer(InetSocketAddress address, Access access, Limits limits) {
+        this.address = address;
+        this.access = access;
+        this.limits = limits;
+        get("/healthz", exchange -> exchange.text(200, "ok"));
+    }
+
+    /** Serves {@code /readyz}: 200, or 503 with the reason why the node is unfit for traffic. */
+    public AdminServer readiness(Supplier<Optional<String>> unfit) {
+        return get(
+                "/readyz",
+                exchange ->
+                        unfit.get().ifPresentOrElse(why -> exchange.text(503, why), () -> exchange.text(200, "ready")));
+    }
+
+    /** Serves {@code /metrics}. */
+    public AdminServer metrics(PrometheusRegistry registry) {
+        return get("/metrics", exchange -> {
+            var text = new ByteArrayOutputStream();
+            try {
+                PrometheusTextFormatWriter.create().write(text, registry.scrape());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            exchange.reply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+        });
+    }
+
+    public AdminServer get(String path, Consumer<Exchange> handler) {
+        return route("GET", path, handler);
+    }
+
+    /** The path may end in {@code *}; the first route that matches wins. Any method but GET is a write. */
+    public AdminServer route(String method, String path, Consumer<Exchange> handler) {
+        routes.add(new Route(method, path, handler));
+        return this;
+    }
+
+    /** Listens, and says where. */
+    public HostPort start() throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(THREAD)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(
+                        ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)))
+                .childOption(
+                        ChannelOption.WRITE_BUFFER_WATER_MARK,
+                        new WriteBufferWaterMark(Limits.STREAM_BACKLOG_BYTES, Limits.STREAM_BACKLOG_BYTES))
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on --admin " + HostPort.of(address) + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        channels.add(bound.channel());
+        return new HostPort(
+                address.getHostString(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
+    }
+
+    private void accept(SocketChannel channel) {
+        // The group also holds the listener.
+        if (channels.size() > limits.connections()) {
+            var _ = channel.close();
+            return;
+        }
+        channels.add(channel);
+        channel.pipeline()
+                .addLast(
+                        new WriteTimeoutHandler(limits.patience().toMillis(), MILLISECONDS),
+                        new HttpServerCodec(new HttpDecoderConfig()
+                                .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
+                                .setMaxHeaderSize(Limits.HEADER_BYTES)),
+                        new HttpServerKeepAliveHandler(),
+                        new HttpObjectAggregator(Limits.BODY_BYTES, true),
+                        new AdminConnection(channel, routes, access, limits.patience()));
+    }
+
+    @Override
+    public void close() {
+        var _ = channels.close().awaitUninterruptibly();
+    }
+}

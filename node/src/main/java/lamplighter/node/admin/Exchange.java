@@ -1,0 +1,122 @@
+package lamplighter.node.admin;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** One admin request and its answer. It may be answered later, from any thread; only the first answer counts. */
+public final class Exchange {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Channel channel;
+    private final HttpHeaders requestHeaders;
+    private final byte[] body;
+    private final String rest;
+    private final Map<String, List<String>> query;
+    private final Runnable finished;
+    private final HttpHeaders headers = new DefaultHttpHeaders();
+    private final AtomicBoolean answered = new AtomicBoolean();
+
+    Exchange(
+            Channel channel, FullHttpRequest request, String rest, Map<String, List<String>> query, Runnable finished) {
+        this.channel = channel;
+        this.rest = rest;
+        this.query = query;
+        this.finished = finished;
+        requestHeaders = request.headers();
+        body = ByteBufUtil.getBytes(request.content());
+        headers.set(CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
+    }
+
+    /** What the route's {@code *} matched, decoded. */
+    public String rest() {
+        return rest;
+    }
+
+    public @Nullable String query(String name) {
+        List<String> values = query.get(name);
+        return values == null ? null : values.getFirst();
+    }
+
+    public @Nullable String requestHeader(String name) {
+        return requestHeaders.get(name);
+    }
+
+    public byte[] body() {
+        return body;
+    }
+
+    /** False once the client has gone, so that a long wait can be given up. */
+    public boolean isOpen() {
+        return channel.isActive();
+    }
+
+    /** Sets a header of the answer to come. */
+    public Exchange header(String name, String value) {
+        headers.set(name, value);
+        return this;
+    }
+
+    public void json(int status, Object value) {
+        try {
+            reply(status, "application/json", (JSON.writeValueAsString(value) + "\n").getBytes(UTF_8));
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Answers {@code {"error": message}}. */
+    public void error(int status, String message) {
+        json(status, Map.of("error", message));
+    }
+
+    public void text(int status, String line) {
+        reply(status, "text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
+    }
+
+    public void reply(int status, String contentType, byte[] content) {
+        if (answered.getAndSet(true)) {
+            return;
+        }
+        var response = new DefaultFullHttpResponse(
+                HTTP_1_1,
+                HttpResponseStatus.valueOf(status),
+                Unpooled.wrappedBuffer(content),
+                headers.set(CONTENT_TYPE, contentType),
+                EmptyHttpHeaders.INSTANCE);
+        HttpUtil.setContentLength(response, content.length);
+        var _ = channel.writeAndFlush(response).addListener(_ -> finished.run());
+    }
+
+    /** Answers 200 with a body that goes on until either side closes it. */
+    public Stream stream(String contentType) {
+        if (answered.getAndSet(true)) {
+            throw new IllegalStateException("the request was already answered");
+        }
+        var response = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK, headers.set(CONTENT_TYPE, contentType));
+        HttpUtil.setTransferEncodingChunked(response, true);
+        HttpUtil.setKeepAlive(response, false);
+        var _ = channel.writeAndFlush(response);
+        return new Stream(channel);
+    }
+}

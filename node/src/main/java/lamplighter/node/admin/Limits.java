@@ -1,0 +1,18 @@
+package lamplighter.node.admin;
+
+import java.time.Duration;
+
+/**
+ * What one client of the admin port can cost.
+ *
+ * @param connections more are closed at once
+ * @param patience how long a client may take to send a whole request, or to accept a write
+ */
+record Limits(int connections, Duration patience) {
+    static final Limits DEFAULT = new Limits(256, Duration.ofSeconds(30));
+
+    static final int REQUEST_LINE_BYTES = 4096;
+    static final int HEADER_BYTES = 16 << 10;
+    static final int BODY_BYTES = 64 << 10;
+    static final int STREAM_BACKLOG_BYTES = 4 << 20;
+}

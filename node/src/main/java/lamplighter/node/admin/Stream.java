@@ -1,0 +1,36 @@
+package lamplighter.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.LastHttpContent;
+
+/** An endless answer, for any thread. A reader that falls {@link Limits#STREAM_BACKLOG_BYTES} behind is cut off. */
+public final class Stream {
+    private final Channel channel;
+
+    Stream(Channel channel) {
+        this.channel = channel;
+    }
+
+    /** False if the stream has ended, in which case nothing was sent. */
+    public boolean send(String text) {
+        if (!channel.isWritable()) {
+            var _ = channel.close();
+            return false;
+        }
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+        return true;
+    }
+
+    public void close() {
+        var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    /** Runs on the admin thread when the stream ends, for whatever reason. */
+    public void onClose(Runnable action) {
+        var _ = channel.closeFuture().addListener(_ -> action.run());
+    }
+}

@@ -1,0 +1,44 @@
+package lamplighter.s3;
+
+import java.net.URI;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server that holds a bucket, and how requests name the bucket there.
+ *
+ * @param host as in a URL: an IPv6 address keeps its brackets
+ * @param bucketPath {@code /NAME} in path style, and empty when the host names the bucket
+ */
+record Address(boolean tls, String host, int port, String bucketPath) {
+    static Address of(String bucket, @Nullable URI endpoint, String region) {
+        if (endpoint == null) {
+            String host = "s3." + region + (region.startsWith("cn-") ? ".amazonaws.com.cn" : ".amazonaws.com");
+            // AWS's wildcard certificate covers one label, so a name with dots must stay in the path.
+            return bucket.contains(".")
+                    ? new Address(true, host, 443, "/" + bucket)
+                    : new Address(true, bucket + "." + host, 443, "");
+        }
+        boolean tls = endpoint.getScheme().equalsIgnoreCase("https");
+        int port = endpoint.getPort() != -1 ? endpoint.getPort() : defaultPort(tls);
+        return new Address(tls, endpoint.getHost().toLowerCase(Locale.ROOT), port, "/" + bucket);
+    }
+
+    private static int defaultPort(boolean tls) {
+        return tls ? 443 : 80;
+    }
+
+    String scheme() {
+        return tls ? "https" : "http";
+    }
+
+    /** What the certificate must name. */
+    String peerName() {
+        return host.startsWith("[") ? host.substring(1, host.length() - 1) : host;
+    }
+
+    @Override
+    public String toString() {
+        return scheme() + "://" + host + (port == defaultPort(tls) ? "" : ":" + port);
+    }
+}

@@ -1,0 +1,83 @@
+package lamplighter.s3;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection, carrying one call at a time. It is used again only after a whole, well-formed reply. */
+final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final Channel channel;
+    private final Consumer<Connection> whenIdle;
+    private @Nullable Promise<Reply> call;
+
+    Connection(Channel channel, Consumer<Connection> whenIdle) {
+        this.channel = channel;
+        this.whenIdle = whenIdle;
+    }
+
+    /** Headers and body leave in one flush: MinIO locks a key for as long as its writer is stuck between them. */
+    void send(FullHttpRequest request, Promise<Reply> reply) {
+        call = reply;
+        var _ = reply.addListener(_ -> {
+            if (!reply.isSuccess()) {
+                close();
+            }
+        });
+        var _ = channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        if (!channel.isOpen()) {
+            fail(new IOException("the connection had closed"));
+        }
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    void close() {
+        var _ = channel.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+        Promise<Reply> waiting = call;
+        if (waiting == null || response.decoderResult().isFailure()) {
+            fail(new IOException("the reply is not valid HTTP, or was cut short"));
+        } else if (response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+            call = null;
+            if (HttpUtil.isKeepAlive(response)) {
+                whenIdle.accept(this);
+            } else {
+                close();
+            }
+            waiting.trySuccess(
+                    new Reply(response.status().code(), response.headers(), ByteBufUtil.getBytes(response.content())));
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(new IOException("the connection closed before the reply"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void fail(Throwable cause) {
+        if (call != null) {
+            call.tryFailure(cause);
+        }
+        close();
+    }
+}

@@ -1,0 +1,88 @@
+package lamplighter.s3;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value whose source may block, such as DNS or a credential service, kept ready for an event loop. The source is
+ * asked on another thread, one question at a time. While it is slow or failing, the last value stays in use, so that an
+ * outage of the source is not an outage of the bucket.
+ */
+final class Lookup<T> {
+    /** At most one thread for each lookup, and none between questions. */
+    private static final Executor BLOCKING = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            1,
+            SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("lookup").daemon().factory());
+
+    /** After a failure or a doubt, the source is still not asked more often than this. */
+    private static final Duration LEAST_GAP = Duration.ofSeconds(1);
+
+    private final EventExecutor loop;
+    private final Duration freshFor;
+    private final Callable<T> source;
+
+    private @Nullable Future<T> last;
+    private @Nullable Promise<T> pending;
+    private long askedAtNanos;
+    private boolean doubted;
+
+    Lookup(EventExecutor loop, Duration freshFor, Callable<T> source) {
+        this.loop = loop;
+        this.freshFor = freshFor;
+        this.source = source;
+    }
+
+    /** Complete at once, unless the source has never answered. */
+    Future<T> get() {
+        if (last == null) {
+            return ask();
+        }
+        Future<T> known = last;
+        if (System.nanoTime() - askedAtNanos >= (doubted ? LEAST_GAP : freshFor).toNanos()) {
+            var _ = ask();
+        }
+        return known;
+    }
+
+    /** The value did not work: look for a newer one soon. */
+    void doubt() {
+        doubted = true;
+    }
+
+    private Future<T> ask() {
+        if (pending != null) {
+            return pending;
+        }
+        Promise<T> answer = loop.newPromise();
+        pending = answer;
+        askedAtNanos = System.nanoTime();
+        var _ = answer.addListener(_ -> {
+            pending = null;
+            doubted = !answer.isSuccess();
+            if (answer.isSuccess()) {
+                last = answer;
+            }
+        });
+        BLOCKING.execute(() -> {
+            try {
+                answer.trySuccess(source.call());
+            } catch (Exception | LinkageError e) {
+                answer.tryFailure(e);
+            }
+        });
+        return answer;
+    }
+}

@@ -1,0 +1,102 @@
+package lamplighter.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Objects;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.Failure.Kind;
+import lamplighter.protocol.time.StoreTime;
+
+/** A whole reply from the store. Asking for a part that it lacks throws {@link Malformed}. */
+record Reply(int status, HttpHeaders headers, byte[] body) {
+    private static final int MAX_MESSAGE = 300;
+
+    /** The server does not answer as S3 does. */
+    static final class Malformed extends RuntimeException {
+        Malformed(String message) {
+            super(message);
+        }
+    }
+
+    /** Stores differ over quotes, and a proxy that compresses marks the tag as weak. */
+    static ETag parseTag(String text) {
+        String tag = text.startsWith("W/") ? text.substring(2) : text;
+        boolean quoted = tag.length() >= 2 && tag.startsWith("\"") && tag.endsWith("\"");
+        return new ETag(quoted ? tag.substring(1, tag.length() - 1) : tag);
+    }
+
+    ETag tag() {
+        return parseTag(header(HttpHeaderNames.ETAG));
+    }
+
+    StoreTime now() {
+        return time(HttpHeaderNames.DATE);
+    }
+
+    StoreTime modified() {
+        return time(HttpHeaderNames.LAST_MODIFIED);
+    }
+
+    String text() {
+        return new String(body, UTF_8);
+    }
+
+    /** S3's name for the error, or empty. */
+    String code() {
+        return Objects.requireNonNullElse(Xml.text(text(), "Code"), "");
+    }
+
+    /** Only the store's own word counts: a bare 404 from a misrouted proxy must not look like a lost object. */
+    boolean saysMissing() {
+        return status == 404 && (code().equals("NoSuchKey") || code().equals("NoSuchBucket"));
+    }
+
+    Failure failure() {
+        String code = code();
+        String message = Objects.requireNonNullElse(Xml.text(text(), "Message"), "");
+        String reason = (status + " " + code).strip()
+                + (message.isEmpty() ? "" : ": " + message.substring(0, Math.min(message.length(), MAX_MESSAGE)));
+        if (status == 429 || (status == 503 && code.startsWith("SlowDown"))) {
+            return new Failure(Kind.THROTTLED, reason);
+        }
+        if ((status >= 500 && status != 501) || status == 408 || status == 409 || code.equals("RequestTimeout")) {
+            return new Failure(Kind.UNAVAILABLE, reason);
+        }
+        return new Failure(Kind.REJECTED, reason + advice(code));
+    }
+
+    private String advice(String code) {
+        String region = headers.get("x-amz-bucket-region", Objects.requireNonNullElse(Xml.text(text(), "Region"), ""));
+        if (!region.isEmpty() && status != 403) {
+            return " (the bucket is in " + region + "; set AWS_REGION)";
+        }
+        return switch (code) {
+            case "InvalidAccessKeyId", "SignatureDoesNotMatch" ->
+                " (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)";
+            case "AccessDenied" -> " (check the policy of these credentials)";
+            case "RequestTimeTooSkewed" -> " (this machine's clock is more than 15 minutes from the store's)";
+            case "" -> " (not an S3 error; check --endpoint)";
+            default -> "";
+        };
+    }
+
+    private StoreTime time(CharSequence name) {
+        var date = DateFormatter.parseHttpDate(header(name));
+        if (date == null) {
+            throw new Malformed("its " + name + " header is not a date");
+        }
+        return new StoreTime(date.toInstant().toEpochMilli());
+    }
+
+    private String header(CharSequence name) {
+        String value = headers.get(name);
+        if (value == null) {
+            throw new Malformed("it has no " + name + " header");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,153 @@
+package lamplighter.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
+import static software.amazon.awssdk.http.SdkHttpMethod.GET;
+import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
+
+import io.netty.channel.EventLoop;
+import java.time.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import org.jspecify.annotations.Nullable;
+
+/** The bucket's calls as S3 requests, and S3's replies as the protocol's results. Whatever is unclear is a failure. */
+public final class S3Bucket implements Bucket {
+    private final S3Config config;
+    private final String prefix;
+    private final Caller caller;
+    private final Executor replies;
+
+    /**
+     * @param loop an NIO loop, on which every call is made
+     * @param replies runs each reply as a task of its own
+     * @param clock dates the signatures, and nothing else
+     */
+    public S3Bucket(S3Config config, String userAgent, Clock clock, EventLoop loop, Executor replies) {
+        this.config = config;
+        this.replies = replies;
+        prefix = config.location().prefix();
+        caller = new Caller(loop, config, userAgent, clock);
+    }
+
+    @Override
+    public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        Map<String, String> headers = known == null ? Map.of() : Map.of("If-None-Match", quote(known));
+        call(
+                new Request(GET, prefix + key, Map.of(), headers),
+                reply,
+                failure -> failure,
+                got -> switch (got.status()) {
+                    case 200 -> new GetResult.Found(got.body(), got.tag(), got.modified(), got.now());
+                    case 304 -> new GetResult.Unchanged(got.now());
+                    default -> got.saysMissing() ? new GetResult.Missing(got.now()) : got.failure();
+                });
+    }
+
+    @Override
+    public void put(Write write, Consumer<PutResult> reply) {
+        Map<String, String> headers = new HashMap<>();
+        if (write.replaces() == null) {
+            headers.put("If-None-Match", "*");
+        } else {
+            headers.put("If-Match", quote(write.replaces()));
+        }
+        write.generation().ifPresent(generation -> headers.put("x-amz-meta-generation", Long.toString(generation)));
+        var request = new Request(PUT, prefix + write.key(), Map.of(), headers, write.body());
+        call(request, reply, failure -> failure, got -> switch (got.status()) {
+            case 200 -> new PutResult.Applied(got.tag(), got.now());
+            case 412 -> new PutResult.Refused();
+            default -> got.saysMissing() ? new PutResult.Refused() : got.failure();
+        });
+    }
+
+    @Override
+    public void list(String keyPrefix, @Nullable String continuation, Consumer<ListResult> reply) {
+        Map<String, String> query = new HashMap<>(Map.of("list-type", "2", "prefix", prefix + keyPrefix));
+        if (continuation != null) {
+            query.put("continuation-token", continuation);
+        }
+        call(new Request(GET, "", query, Map.of()), reply, failure -> failure, got -> {
+            if (got.status() == 200) {
+                return Listing.parse(got.text(), prefix, got.now());
+            }
+            return got.saysMissing() ? new ListResult.Page(List.of(), null, got.now()) : got.failure();
+        });
+    }
+
+    @Override
+    public void delete(String key, Consumer<DeleteResult> reply) {
+        call(
+                new Request(DELETE, prefix + key, Map.of(), Map.of()),
+                reply,
+                failure -> failure,
+                got -> got.status() / 100 == 2 || got.saysMissing() ? new DeleteResult.Deleted() : got.failure());
+    }
+
+    /**
+     * Makes the bucket if it is missing; the reply is empty once it exists. It looks first, so that credentials without
+     * the right to make buckets work on one that is there.
+     */
+    public void createIfMissing(Consumer<Optional<Failure>> reply) {
+        var look = new Request(GET, "", Map.of("list-type", "2", "max-keys", "1", "prefix", prefix), Map.of());
+        caller.call(
+                look,
+                got -> {
+                    if (got.saysMissing()) {
+                        create(reply);
+                    } else {
+                        replies.execute(() ->
+                                reply.accept(got.status() == 200 ? Optional.empty() : Optional.of(got.failure())));
+                    }
+                },
+                failure -> replies.execute(() -> reply.accept(Optional.of(failure))));
+    }
+
+    private void create(Consumer<Optional<Failure>> reply) {
+        // AWS refuses its default region as a constraint, and R2's "auto" is no place.
+        String body = config.region().equals(AwsEnvironment.DEFAULT_REGION)
+                        || config.region().equals("auto")
+                ? ""
+                : "<CreateBucketConfiguration xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><LocationConstraint>"
+                        + config.region() + "</LocationConstraint></CreateBucketConfiguration>";
+        call(
+                new Request(PUT, "", Map.of(), Map.of(), body.getBytes(UTF_8)),
+                reply,
+                Optional::of,
+                got -> got.status() == 200 || got.code().equals("BucketAlreadyOwnedByYou")
+                        ? Optional.empty()
+                        : Optional.of(got.failure()));
+    }
+
+    private <R> void call(Request request, Consumer<R> reply, Function<Failure, R> failed, Function<Reply, R> read) {
+        caller.call(
+                request,
+                got -> replies.execute(() -> reply.accept(readOrFail(got, read, failed))),
+                failure -> replies.execute(() -> reply.accept(failed.apply(failure))));
+    }
+
+    private static <R> R readOrFail(Reply reply, Function<Reply, R> read, Function<Failure, R> failed) {
+        try {
+            return read.apply(reply);
+        } catch (Reply.Malformed e) {
+            return failed.apply(new Failure(Failure.Kind.REJECTED, "the reply is not S3's: " + e.getMessage()));
+        }
+    }
+
+    private String quote(ETag tag) {
+        return config.bareTags() ? tag.value() : '"' + tag.value() + '"';
+    }
+}
