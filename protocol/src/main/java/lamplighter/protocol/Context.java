@@ -4,11 +4,17 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.Climate;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
 
-/** All that a state machine is handed from outside. Only start-up code and the simulator make one. */
-public record Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events) {
+/** All that a state machine is handed from outside. Only start-up code and the simulator make one, once per node. */
+public record Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events, Climate climate) {
+    public Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events) {
+        this(scheduler, bucket, random, events, new Climate());
+    }
+
     public LocalTick now() {
         return scheduler.now();
     }
@@ -21,9 +27,15 @@ public record Context(Scheduler scheduler, Bucket bucket, RandomGenerator random
         return scheduler.after(delay, task);
     }
 
+    /** Runs the task at that moment, or soon if it has passed. */
+    public Scheduler.Timer at(LocalTick moment, Runnable task) {
+        LocalTick now = now();
+        return scheduler.after(moment.orLater(now).since(now), task);
+    }
+
     /** Between half the duration and all of it, so that nodes that failed together do not retry together. */
     public Duration jitter(Duration duration) {
-        return Duration.ofNanos((long) (duration.toNanos() * random.nextDouble(0.5, 1)));
+        return Spans.times(duration, random.nextDouble(0.5, 1));
     }
 
     /** 64 random bits as text: names an incarnation or a write. */

@@ -1,5 +1,6 @@
 package lamplighter.protocol;
 
+import static java.lang.System.Logger.Level.DEBUG;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 
@@ -9,6 +10,10 @@ import java.lang.System.Logger.Level;
 public enum Event {
     BUCKET_REJECTED(ERROR),
     DAMAGE_FOUND(ERROR),
+    BUCKET_UNUSABLE(ERROR),
+    WRITE_RECOGNISED(DEBUG),
+    SNAPSHOT_READ(DEBUG),
+    SEALED_SELF(INFO),
     JOINED(INFO);
 
     private final Level level;

@@ -1,0 +1,111 @@
+package lamplighter.protocol.calls;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+
+/**
+ * Makes one call until the bucket gives a verdict. A failure is retried after a jittered back-off; an attempt that
+ * stalls is joined by another. The first verdict ends the retries, and every verdict is passed on.
+ */
+public final class Attempts<R> implements Scheduler.Timer {
+    /** How much a call matters when the bucket is short of capacity: beats outrank the rest. */
+    public enum Urgency {
+        BEAT(Duration.ofMillis(700), Duration.ofSeconds(1)),
+        NORMAL(Duration.ofSeconds(1), Duration.ofSeconds(2)),
+        COMMIT(Duration.ofSeconds(1), Duration.ofSeconds(6));
+
+        private final Duration longestWait;
+        private final Duration longestThrottledWait;
+
+        Urgency(Duration longestWait, Duration longestThrottledWait) {
+            this.longestWait = longestWait;
+            this.longestThrottledWait = longestThrottledWait;
+        }
+    }
+
+    private final Context context;
+    private final Urgency urgency;
+    private final Consumer<Consumer<R>> call;
+    private final Consumer<R> verdict;
+    private Scheduler.Timer next = Scheduler.Timer.NONE;
+    private int sent;
+    private int failures;
+    private boolean stopped;
+
+    private Attempts(Context context, Urgency urgency, Consumer<Consumer<R>> call, Consumer<R> verdict) {
+        this.context = context;
+        this.urgency = urgency;
+        this.call = call;
+        this.verdict = verdict;
+    }
+
+    public static <R> Attempts<R> start(
+            Context context, Urgency urgency, Consumer<Consumer<R>> call, Consumer<R> verdict) {
+        var attempts = new Attempts<>(context, urgency, call, verdict);
+        attempts.send();
+        return attempts;
+    }
+
+    /** Like {@link #start}, for a caller that wants the first verdict only, and none once it has cancelled. */
+    static <R> Scheduler.Timer first(Context context, Consumer<Consumer<R>> call, Consumer<R> verdict) {
+        boolean[] over = {false};
+        Attempts<R> attempts = start(context, Urgency.NORMAL, call, result -> {
+            if (!over[0]) {
+                over[0] = true;
+                verdict.accept(result);
+            }
+        });
+        return () -> {
+            over[0] = true;
+            attempts.cancel();
+        };
+    }
+
+    /** Sends no more. Attempts in flight may still bring a verdict. */
+    @Override
+    public void cancel() {
+        stopped = true;
+        next.cancel();
+    }
+
+    private void send() {
+        int attempt = ++sent;
+        LocalTick began = context.now();
+        next = context.after(
+                Spans.max(context.climate().resendAfter(), attempt > 2 ? urgency.longestWait : Duration.ZERO),
+                this::send);
+        call.accept(result -> {
+            if (result instanceof Failure failure) {
+                failed(failure, attempt);
+            } else {
+                context.climate().answered(context.now().since(began));
+                cancel();
+                verdict.accept(result);
+            }
+        });
+    }
+
+    private void failed(Failure failure, int attempt) {
+        if (stopped) {
+            return;
+        }
+        Failure previous = context.climate().lastFailure();
+        if (failure.kind() == Failure.Kind.REJECTED && (previous == null || previous.kind() != failure.kind())) {
+            context.report(Event.BUCKET_REJECTED, "the bucket rejects this node's requests: " + failure.reason());
+        }
+        context.climate().failed(failure, context.now());
+        if (attempt == sent) {
+            Duration longest =
+                    failure.kind() == Failure.Kind.UNAVAILABLE ? urgency.longestWait : urgency.longestThrottledWait;
+            double share = Math.min(1, Math.scalb(1.0, failures++ - 3));
+            next.cancel();
+            next = context.after(context.jitter(Spans.times(longest, share)), this::send);
+        }
+    }
+}

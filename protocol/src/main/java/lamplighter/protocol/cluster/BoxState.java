@@ -1,0 +1,34 @@
+package lamplighter.protocol.cluster;
+
+import java.util.Locale;
+
+/** What an incarnation says of its fitness, or what has been decided about it. */
+public enum BoxState {
+    SERVING(0),
+    /** It has crashed again and again, and earns no slots until it has stayed up. */
+    PROBATION(1),
+    /** Its health command fails, or it cannot claim what it is given. */
+    UNWELL(2),
+    /** No edge reaches it. */
+    UNREACHABLE(3),
+    /** It is shutting down. */
+    DRAINING(4),
+    /** An operator has barred its beats. */
+    EVICTED(5),
+    SEALED(6);
+
+    private final int signal;
+
+    BoxState(int signal) {
+        this.signal = signal;
+    }
+
+    /** How the size of a beat in this state shows in a listing. Part of the format. */
+    public int signal() {
+        return signal;
+    }
+
+    public String text() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,88 @@
+package lamplighter.protocol.cluster;
+
+import java.time.Duration;
+import lamplighter.protocol.time.Spans;
+
+/**
+ * Every period that the 45 s and 60 s promises depend on, for a fleet of this size under these settings.
+ *
+ * <p>The slowest case is a lone survivor that was no warden. It notices the silence within {@link #WARDENS_SILENT} and
+ * a poll, and then watches each beat for a whole lease. What is left of 60 s goes to seals and claims.
+ */
+public record Timings(Settings settings, int boxes) {
+    public static final Duration SHORTEST_LEASE = Duration.ofSeconds(2);
+    public static final Duration LONGEST_LEASE = Duration.ofSeconds(20);
+    /** The lease of a fleet whose beats fit the budget: the shortest that rides out an outage of 5 s. */
+    private static final Duration USUAL_LEASE = Duration.ofSeconds(8);
+
+    /** How often the first warden rewrites the roster, changed or not, to show that it is at work. */
+    public static final Duration PULSE = Duration.ofSeconds(3);
+    /** A roster older than this has lost its wardens, and any box takes over. */
+    public static final Duration WARDENS_SILENT = Duration.ofSeconds(8);
+
+    private static final Duration LONGEST_POLL = Duration.ofSeconds(10);
+    private static final Duration DETECTION_PROMISE = Duration.ofSeconds(45);
+    private static final Duration TIME_TO_SEAL_ALL = Duration.ofSeconds(5);
+
+    /** Local clocks may run this much fast or slow, so two of them may differ by twice as much. */
+    private static final double CLOCK_RATE_ERROR = 0.005;
+
+    private static final double BEATS_PER_LEASE = 4.5;
+    private static final double BUDGET_SHARE_OF_BEATS = 0.36;
+    private static final double BUDGET_SHARE_OF_POLLS = 0.03;
+    private static final double USABLE_BUDGET = 0.88;
+
+    static {
+        Duration slowest = WARDENS_SILENT.plus(LONGEST_POLL).plus(LONGEST_LEASE).plus(TIME_TO_SEAL_ALL);
+        if (slowest.compareTo(DETECTION_PROMISE) > 0) {
+            throw new IllegalStateException("a lone survivor would need " + slowest + " to declare the others dead");
+        }
+    }
+
+    /** The lease that a box states while the bucket is well. */
+    public Duration lease() {
+        if (settings.leaseMillis() != 0) {
+            return Duration.ofMillis(settings.leaseMillis());
+        }
+        if (settings.witness()) {
+            return LONGEST_LEASE;
+        }
+        long affordableTenths =
+                (long) Math.ceil(10 * boxes * BEATS_PER_LEASE / (BUDGET_SHARE_OF_BEATS * settings.budget()));
+        return Spans.min(LONGEST_LEASE, Spans.max(USUAL_LEASE, Duration.ofMillis(100 * affordableTenths)));
+    }
+
+    /** The lease that a box states now: longer when the bucket is slow or throttling. */
+    public Duration lease(Duration latency, boolean throttling) {
+        Duration wanted = Spans.max(Spans.times(lease(), throttling ? 2.5 : 1), Spans.times(latency, 6));
+        return Duration.ofMillis(Spans.min(LONGEST_LEASE, wanted).toMillis());
+    }
+
+    public static Duration beatPeriod(Duration lease, boolean throttling) {
+        return Spans.times(lease, throttling ? 0.3 : 1 / BEATS_PER_LEASE);
+    }
+
+    /** The part of a span, granted on one node's clock, that another may rely on by its own. */
+    public static Duration surely(Duration span) {
+        return Spans.times(span, 1 - 2.2 * CLOCK_RATE_ERROR);
+    }
+
+    /** How often a box reads the roster unprompted. */
+    public Duration rosterPoll() {
+        Duration affordable = Spans.ofSeconds(boxes / (BUDGET_SHARE_OF_POLLS * settings.budget()));
+        return Spans.min(LONGEST_POLL, Spans.max(Duration.ofSeconds(1), affordable));
+    }
+
+    /** How long the bucket must have worked since a beat fell due, for every live box to have got one through. */
+    public Duration grace() {
+        return Spans.min(Spans.times(lease(), 0.5), Spans.ofSeconds(2.5 + 3.0 * boxes / settings.budget()));
+    }
+
+    /** The requests a second left for moves, once beats and polls have had theirs. */
+    public double spareRate() {
+        double quiet = boxes
+                * (1e9 / beatPeriod(lease(), false).toNanos()
+                        + 1e9 / rosterPoll().toNanos());
+        return Math.max(0.1 * settings.budget(), USABLE_BUDGET * settings.budget() - quiet);
+    }
+}

@@ -1,0 +1,104 @@
+package lamplighter.protocol.link;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of the edges, as published in the bucket. A box listens to no other. Used on the protocol thread. */
+public final class EdgeDirectory {
+    public static final String KEY = "edges";
+
+    private static final int MOST_EDGES = 256;
+    private static final int MOST_WAITING = 1024;
+    /** Strangers can make a box read the directory this often, and no more. */
+    private static final Duration READ_GAP = Duration.ofSeconds(1);
+
+    /** The stored object, oldest edge first. */
+    public record Listing(String write, List<EdgeProfile> edges) {
+        public Listing {
+            requireNonNull(edges);
+        }
+    }
+
+    private final Context context;
+    private List<EdgeProfile> known = List.of();
+    private List<Runnable> waiting = new ArrayList<>();
+    private LocalTick readAt = LocalTick.LONG_AGO;
+    private boolean reading;
+
+    public EdgeDirectory(Context context) {
+        this.context = context;
+    }
+
+    /** Whether the key is an edge's: at once if it is known, otherwise after a fresh read. */
+    public void check(String key, Consumer<Boolean> verdict) {
+        if (knows(key) || waiting.size() >= MOST_WAITING) {
+            verdict.accept(knows(key));
+        } else {
+            waiting.add(() -> verdict.accept(knows(key)));
+            readForWaiting();
+        }
+    }
+
+    /** Publishes the edge's key in place of any other under its name, unless it is there already. */
+    public static void publish(Context context, EdgeProfile edge, Runnable done) {
+        Reading.object(context, KEY, found -> publishOver(context, edge, found, done));
+    }
+
+    private static void publishOver(Context context, EdgeProfile edge, GetResult.@Nullable Found found, Runnable done) {
+        var edges = new ArrayList<>(edgesIn(found));
+        if (edges.contains(edge)) {
+            done.run();
+            return;
+        }
+        edges.removeIf(other -> other.name().equals(edge.name()));
+        edges.add(edge);
+        var listing =
+                new Listing(context.uniqueId(), edges.subList(Math.max(0, edges.size() - MOST_EDGES), edges.size()));
+        Pursuit.start(context, new Write(KEY, found == null ? null : found.tag(), Json.encode(listing)), outcome -> {
+            switch (outcome) {
+                case Pursuit.Landed _ -> done.run();
+                case Pursuit.Lost lost -> publishOver(context, edge, lost.current(), done);
+            }
+        });
+    }
+
+    private static List<EdgeProfile> edgesIn(GetResult.@Nullable Found found) {
+        return found == null
+                ? List.of()
+                : Json.decode(found.body(), Listing.class).map(Listing::edges).orElse(List.of());
+    }
+
+    private boolean knows(String key) {
+        return known.stream().anyMatch(edge -> edge.key().equals(key));
+    }
+
+    private void readForWaiting() {
+        if (reading || waiting.isEmpty()) {
+            return;
+        }
+        reading = true;
+        context.at(readAt.plus(READ_GAP), () -> {
+            List<Runnable> asked = waiting;
+            waiting = new ArrayList<>();
+            readAt = context.now();
+            Reading.object(context, KEY, found -> {
+                known = edgesIn(found);
+                reading = false;
+                asked.forEach(Runnable::run);
+                readForWaiting();
+            });
+        });
+    }
+}

@@ -1,0 +1,32 @@
+package lamplighter.protocol.link;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** What an edge says to a box. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(ToBox.Hello.class),
+    @JsonSubTypes.Type(ToBox.Hint.class),
+    @JsonSubTypes.Type(ToBox.Vouch.class),
+    @JsonSubTypes.Type(ToBox.Withdrawal.class)
+})
+public sealed interface ToBox {
+    /** Opens every link. {@code edge} names one run of an edge; a box that is another incarnation hangs up. */
+    record Hello(String incarnation, String edge, String pool) implements ToBox {}
+
+    /**
+     * Asks for the box's word, and tells it to look at the bucket now (rule 13).
+     *
+     * @param epoch a roster that concerns this box, or 0
+     * @param wanted slots that requests are waiting for
+     */
+    record Hint(long serial, long epoch, List<Integer> wanted) implements ToBox {}
+
+    /** A witness's answer to a {@link ToEdge.Challenge}. */
+    record Vouch(long term, long serial) implements ToBox {}
+
+    /** To a warden: the sender's last vouch for that term has run out, and it will never give another. */
+    record Withdrawal(String box, String incarnation, long term) implements ToBox {}
+}

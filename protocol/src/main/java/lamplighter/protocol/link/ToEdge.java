@@ -1,0 +1,26 @@
+package lamplighter.protocol.link;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** What a box says to an edge. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({@JsonSubTypes.Type(ToEdge.Word.class), @JsonSubTypes.Type(ToEdge.Challenge.class)})
+public sealed interface ToEdge {
+    /**
+     * The box's lease, and how its holdings changed since its last word on this link.
+     *
+     * @param hint the serial of the last hint that it received
+     * @param leaseMillis for how long after receiving that hint it may serve, or 0 if its lease is not running. The edge
+     *     counts this from when it sent the hint, so a slow link buys no time.
+     * @param epoch its roster's epoch
+     */
+    record Word(long hint, long leaseMillis, long epoch, List<Held> held, List<Integer> dropped) implements ToEdge {}
+
+    /** @param leaving whether a handover has begun, so that it admits no more requests */
+    record Held(int slot, long generation, long catalog, boolean leaving) {}
+
+    /** Asks the edge to witness this term. */
+    record Challenge(long term, long serial) implements ToEdge {}
+}

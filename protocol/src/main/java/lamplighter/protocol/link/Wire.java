@@ -1,0 +1,28 @@
+package lamplighter.protocol.link;
+
+import java.util.Optional;
+import lamplighter.protocol.Json;
+
+/** Link messages as bytes. A message that this release does not know is skipped. */
+public final class Wire {
+    /** Enough for the first word of a box that holds every slot. */
+    public static final int MAX_MESSAGE_BYTES = 8 << 20;
+
+    private Wire() {}
+
+    public static byte[] encode(ToBox message) {
+        return Json.encode(message);
+    }
+
+    public static byte[] encode(ToEdge message) {
+        return Json.encode(message);
+    }
+
+    public static Optional<ToBox> toBox(byte[] bytes) {
+        return Json.decode(bytes, ToBox.class);
+    }
+
+    public static Optional<ToEdge> toEdge(byte[] bytes) {
+        return Json.decode(bytes, ToEdge.class);
+    }
+}

@@ -1,0 +1,147 @@
+package lamplighter.protocol.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Hashes;
+import lamplighter.protocol.cluster.Profile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The object that an incarnation rewrites to stay alive, and on which its death is written (rule 5).
+ *
+ * @param sequence counts this incarnation's attempts, so that each body is unique and names its write
+ * @param admitted the epoch that admitted it, or 0 until it knows
+ * @param follows the last few incarnations of this name that are known to have stopped
+ * @param strikes how many of its predecessors in a row crashed soon after starting
+ * @param witness the edge whose vouches it also needs, if any
+ * @param verdict present once it is evicted or sealed
+ */
+public record Beat(
+        String incarnation,
+        long sequence,
+        Profile profile,
+        BoxState state,
+        long leaseMillis,
+        long admitted,
+        List<String> follows,
+        int strikes,
+        long uptimeMillis,
+        Load load,
+        @Nullable Witnessed witness,
+        @Nullable Verdict verdict) {
+
+    public static final String PREFIX = "beats/";
+    /** The signal of a live beat that waits to be admitted. Other signals are those of {@link BoxState}. */
+    public static final int JOINING = 15;
+
+    private static final int SIGNALS = 16;
+
+    /**
+     * @param digest the sum of {@link #digestOf} over the slots held, to compare with the roster's heirs
+     * @param busy slots with an app awake, as many as fit; rebalancing leaves them for last
+     */
+    public record Load(int slots, long digest, List<Integer> busy) {
+        public static final Load NONE = new Load(0, 0, List.of());
+
+        public Load {
+            requireNonNull(busy);
+        }
+
+        public static long digestOf(int slot) {
+            return Hashes.mix(slot) >>> 40;
+        }
+    }
+
+    /** The box stops within the short lease of the last vouch for this term from this incarnation of an edge. */
+    public record Witnessed(String edge, long term, long leaseMillis) {
+        public Witnessed {
+            requireNonNull(edge);
+        }
+    }
+
+    /** @param crashed whether the incarnation ended without draining, which counts towards probation */
+    public record Verdict(String write, String cause, boolean crashed) {
+        public Verdict {
+            requireNonNull(write);
+            requireNonNull(cause);
+        }
+    }
+
+    public Beat {
+        requireNonNull(incarnation);
+        requireNonNull(profile);
+        requireNonNull(state);
+        requireNonNull(follows);
+        requireNonNull(load);
+    }
+
+    public static String key(String box) {
+        return PREFIX + box;
+    }
+
+    public static Optional<Beat> decode(byte[] body) {
+        return Json.decode(body, Beat.class);
+    }
+
+    /** What a listing reveals of a beat. It only tells a warden which bodies are worth reading. */
+    public static int signalOfSize(long size) {
+        return (int) (size % SIGNALS);
+    }
+
+    public int signal() {
+        return admitted == 0 && verdict == null ? JOINING : state.signal();
+    }
+
+    public boolean isSealed() {
+        return state == BoxState.SEALED;
+    }
+
+    public Duration lease() {
+        return Duration.ofMillis(leaseMillis);
+    }
+
+    public String cause() {
+        return verdict == null ? "" : verdict.cause();
+    }
+
+    /** Bars further beats. The lease that it stated must still run out before the seal (rule 6). */
+    public Beat evicted(String write, String cause) {
+        return ended(BoxState.EVICTED, new Verdict(write, cause, false));
+    }
+
+    public Beat sealed(String write, String cause, boolean crashed) {
+        return ended(BoxState.SEALED, new Verdict(write, cause, crashed));
+    }
+
+    /** This beat as a conditional write, padded with spaces so that its size gives its signal. */
+    public Write replacing(@Nullable ETag tag) {
+        byte[] json = Json.encode(this);
+        byte[] body = Arrays.copyOf(json, json.length + Math.floorMod(signal() - json.length, SIGNALS));
+        Arrays.fill(body, json.length, body.length, (byte) ' ');
+        return new Write(key(profile.box()), tag, body);
+    }
+
+    private Beat ended(BoxState end, Verdict reason) {
+        return new Beat(
+                incarnation,
+                sequence,
+                profile,
+                end,
+                leaseMillis,
+                admitted,
+                follows,
+                strikes,
+                uptimeMillis,
+                load,
+                witness,
+                reason);
+    }
+}

@@ -1,0 +1,117 @@
+package lamplighter.protocol.ownership;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The object of one slot: who owns its apps, at which generation, and their committed state. Because they share one
+ * conditional write, the claim that raises the generation also shuts out the old owner's commits (rule 11).
+ *
+ * @param sequence rises with every write
+ * @param owner null once released, and before the first claim
+ * @param catalog requests routed by an older version of the catalog are refused (rule 10)
+ * @param order what an operator wants done at the next claim
+ * @param cause why it last changed hands, and {@code since} when
+ * @param purged for each deleted app, the catalog version of its deletion, so that no purge is ever repeated
+ */
+public record Binding(
+        int slot,
+        long generation,
+        long sequence,
+        String write,
+        @Nullable Owner owner,
+        long catalog,
+        @Nullable Order order,
+        String cause,
+        StoreTime since,
+        SortedMap<String, byte[]> states,
+        SortedMap<String, Long> purged) {
+
+    public static final String PREFIX = "apps/";
+    public static final int MAX_STATE_BYTES = 4096;
+
+    /**
+     * An operator's request. The owner answers it with a handover, so operators never take a binding (rule 9).
+     *
+     * @param floor the next generation must exceed this
+     * @param catalog the oldest version of the catalog that may route here from then on
+     * @param purge apps whose state goes, each with the catalog version that deleted it
+     */
+    public record Order(long floor, long catalog, SortedMap<String, Long> purge) {
+        public Order {
+            requireNonNull(purge);
+        }
+    }
+
+    public Binding {
+        requireNonNull(write);
+        requireNonNull(cause);
+        requireNonNull(since);
+        requireNonNull(states);
+        requireNonNull(purged);
+    }
+
+    public static String key(int slot) {
+        return PREFIX + slot;
+    }
+
+    /** A slot that nobody has owned. */
+    public static Binding blank(int slot, String write, StoreTime now) {
+        return new Binding(slot, 0, 0, write, null, 0, null, "first placed", now, new TreeMap<>(), new TreeMap<>());
+    }
+
+    /** Empty if the body is corrupt, or is another slot's. */
+    public static Optional<Binding> decode(int slot, byte[] body) {
+        return Json.decode(body, Binding.class).filter(binding -> binding.slot == slot);
+    }
+
+    public Write replacing(@Nullable ETag tag) {
+        return new Write(key(slot), tag, Json.encode(this), OptionalLong.of(generation));
+    }
+
+    /** Adds to any order that is waiting. A purge that was carried out already is left out. */
+    public Binding ordering(Order more, String newWrite) {
+        var purge = new TreeMap<>(more.purge());
+        purge.entrySet().removeIf(app -> purged.getOrDefault(app.getKey(), -1L) >= app.getValue());
+        Order merged = new Order(more.floor(), more.catalog(), purge);
+        if (order != null) {
+            order.purge().forEach((app, version) -> purge.merge(app, version, Math::max));
+            merged = new Order(Math.max(order.floor(), more.floor()), Math.max(order.catalog(), more.catalog()), purge);
+        }
+        return new Binding(
+                slot, generation, sequence + 1, newWrite, owner, catalog, merged, cause, since, states, purged);
+    }
+
+    /** Raises the generation, and carries out the order. */
+    Binding claimedBy(Owner heir, long floor, String newWrite, String why, StoreTime now) {
+        Order due = order == null ? new Order(0, 0, new TreeMap<>()) : order;
+        var kept = new TreeMap<>(states);
+        kept.keySet().removeAll(due.purge().keySet());
+        var gone = new TreeMap<>(purged);
+        gone.putAll(due.purge());
+        long next = Math.max(generation, Math.max(floor, due.floor())) + 1;
+        return new Binding(
+                slot, next, sequence + 1, newWrite, heir, Math.max(catalog, due.catalog()), null, why, now, kept, gone);
+    }
+
+    Binding released(String newWrite, String why, StoreTime now) {
+        return new Binding(slot, generation, sequence + 1, newWrite, null, catalog, order, why, now, states, purged);
+    }
+
+    Binding committing(Map<String, byte[]> commits, String newWrite) {
+        var next = new TreeMap<>(states);
+        next.putAll(commits);
+        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, next, purged);
+    }
+}

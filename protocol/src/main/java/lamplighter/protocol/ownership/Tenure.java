@@ -1,0 +1,31 @@
+package lamplighter.protocol.ownership;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One box's ownership of one slot at one generation. Any thread may use it. */
+public interface Tenure {
+    enum Commit {
+        SAVED,
+        /** This tenure is over, and the commit will never land. */
+        FENCED,
+        /** Not known to be saved. It may still land, but never after a later commit. */
+        UNKNOWN
+    }
+
+    int slot();
+
+    long generation();
+
+    /** Whether it still admits requests. It stops for good before {@link Apps#retire} or {@link Apps#kill}. */
+    boolean isOpen();
+
+    /** The app's state as last known to be saved, or null before its first commit. */
+    byte @Nullable [] state(String app);
+
+    /**
+     * Replaces the app's state, of at most {@link Binding#MAX_STATE_BYTES}. Commits that wait together share one write,
+     * in which each app's latest wins. The callback runs on the protocol thread, within about 20 s.
+     */
+    void commit(String app, byte[] state, Consumer<Commit> outcome);
+}

@@ -1,0 +1,297 @@
+package lamplighter.protocol.roster;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's copy of the roster, and the one way to change it: a conditional write on the version last seen.
+ *
+ * <p>It enforces rule 3 for the roster. One that is gone, corrupt, another cluster's, or older than what was known
+ * before the read began is {@linkplain #damage damage}, and stays so until {@code recover} has raised the floor.
+ */
+public final class RosterFollower {
+    private final Context context;
+    private final Runnable changed;
+
+    private volatile Roster roster = Roster.EMPTY;
+    private volatile @Nullable String damage;
+    private @Nullable RosterHead head;
+    private @Nullable ETag tag;
+    private boolean formatChecked;
+    private boolean haltSent;
+    private StoreTime modified = new StoreTime(0);
+    private StoreTime storeNow = new StoreTime(0);
+    private LocalTick revisedAt;
+    private LocalTick answeredAt = LocalTick.LONG_AGO;
+
+    private @Nullable LocalTick readingSince;
+    private List<Runnable> waitingForThis = new ArrayList<>();
+    private List<Runnable> waitingForNext = new ArrayList<>();
+    private Scheduler.Timer call = Scheduler.Timer.NONE;
+
+    /** @param changed runs when the roster has a new epoch, or damage is found or cleared */
+    public RosterFollower(Context context, Runnable changed) {
+        this.context = context;
+        this.changed = changed;
+        revisedAt = context.now();
+    }
+
+    /** The newest roster seen, {@link Roster#EMPTY} before the first. Any thread may ask. */
+    public Roster roster() {
+        return roster;
+    }
+
+    /** Why nothing may be served: this node found damage, or the roster says that another did. Any thread may ask. */
+    public @Nullable String damage() {
+        return damage != null ? damage : roster.halt();
+    }
+
+    public @Nullable RosterHead head() {
+        return head;
+    }
+
+    /** The store's clock in its latest reply. For records and messages, never for a decision. */
+    public StoreTime storeNow() {
+        return storeNow;
+    }
+
+    /** How long the roster had gone unwritten when it was last read, by the store's stamps or by our own watching. */
+    public Duration age() {
+        return Spans.max(storeNow.since(modified), answeredAt.since(revisedAt));
+    }
+
+    /** For how long a read has been going unanswered. */
+    public Duration unanswered() {
+        return readingSince == null ? Duration.ZERO : context.now().since(readingSince);
+    }
+
+    /** Reads the roster, unless a read is under way. */
+    public void poll() {
+        if (readingSince == null) {
+            refresh(() -> {});
+        }
+    }
+
+    /** Runs the task after a read that begins now or later, however long the bucket takes. */
+    public void refresh(Runnable then) {
+        waitingForNext.add(then);
+        if (readingSince == null) {
+            begin();
+        }
+    }
+
+    /** Reads until that epoch has arrived, once at most beyond any read under way. A wrong hint costs one read. */
+    public void reach(long epoch) {
+        if (roster.epoch() >= epoch) {
+            return;
+        } else if (readingSince == null) {
+            poll();
+        } else if (waitingForThis.size() < 64) {
+            waitingForThis.add(() -> {
+                if (roster.epoch() < epoch) {
+                    poll();
+                }
+            });
+        }
+    }
+
+    /** Abandons the read under way. For a node that is ending. */
+    public void stop() {
+        call.cancel();
+    }
+
+    /**
+     * Writes one change on top of {@link #roster}. The callback learns whether it surely landed. If not, the roster has
+     * moved on and been read again; the change may or may not be part of it.
+     */
+    public void propose(Change change, Consumer<Boolean> landed) {
+        propose(requireNonNull(head).with(change, context.uniqueId(), storeNow), landed);
+    }
+
+    /** As above, for a successor of {@link #head}. */
+    public void propose(RosterHead next, Consumer<Boolean> landed) {
+        Pursuit.start(context, new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next)), outcome -> {
+            if (outcome instanceof Pursuit.Landed(ETag newTag, StoreTime now)) {
+                if (damage == null && next.revision() > requireNonNull(head).revision()) {
+                    storeNow = now;
+                    adopt(next, requireNonNull(next.advance(roster)), newTag, now);
+                }
+                landed.accept(true);
+            } else {
+                refresh(() -> landed.accept(false));
+            }
+        });
+    }
+
+    /** Stops trusting the bucket, on evidence that it has gone backwards, and halts the fleet through the roster. */
+    public void distrust(String reason) {
+        if (damage == null) {
+            damage = reason + "; run 'lamplighter recover'";
+            tag = null;
+            context.report(Event.DAMAGE_FOUND, damage);
+            changed.run();
+            poll();
+        }
+    }
+
+    private void begin() {
+        readingSince = context.now();
+        waitingForThis = waitingForNext;
+        waitingForNext = new ArrayList<>();
+        if (formatChecked) {
+            readHead();
+        } else {
+            call = Reading.object(context, Cluster.KEY, this::checkFormat);
+        }
+    }
+
+    private void checkFormat(GetResult.@Nullable Found found) {
+        String objection = found == null
+                ? "the bucket holds no cluster: run 'lamplighter init', or 'lamplighter recover' if it once did"
+                : Json.decode(found.body(), Cluster.class)
+                        .map(cluster -> Optional.ofNullable(cluster.objection()))
+                        .orElse(Optional.of("the object 'cluster' is corrupt; run 'lamplighter recover'"))
+                        .orElse(null);
+        if (objection == null) {
+            formatChecked = true;
+            readHead();
+        } else {
+            unusable(objection);
+        }
+    }
+
+    private void readHead() {
+        long knownRevision = head == null ? 0 : head.revision();
+        call = Reading.get(context, RosterHead.KEY, tag, result -> {
+            if (result instanceof GetResult.Found found) {
+                storeNow = found.now();
+                Json.decode(found.body(), RosterHead.class)
+                        .ifPresentOrElse(
+                                read -> received(read, found, knownRevision), () -> unusable("the roster is corrupt"));
+            } else if (result instanceof GetResult.Unchanged(StoreTime now)) {
+                storeNow = now;
+                finish();
+            } else {
+                unusable("the roster is missing");
+            }
+        });
+    }
+
+    private void received(RosterHead read, GetResult.Found found, long knownRevision) {
+        if (head == null || read.floor() > head.floor()) {
+            catchUp(read, found, Roster.EMPTY);
+        } else if (damage != null) {
+            halt(read, found.tag(), damage);
+            finish();
+        } else if (!read.cluster().equals(head.cluster())) {
+            unusable("the bucket now holds another cluster");
+        } else if (read.revision() < knownRevision || !read.mayFollow(head)) {
+            unusable("the roster went back from epoch %d (revision %d) to epoch %d (revision %d)"
+                    .formatted(head.epoch(), head.revision(), read.epoch(), read.revision()));
+        } else if (read.revision() > head.revision()) {
+            catchUp(read, found, roster);
+        } else {
+            finish(); // Our own write overtook this read.
+        }
+    }
+
+    private void catchUp(RosterHead read, GetResult.Found found, Roster known) {
+        Roster next = read.advance(known);
+        if (next != null) {
+            if (head == null || read.revision() > head.revision() || read.floor() > head.floor()) {
+                adopt(read, next, found.tag(), found.modified());
+            }
+            finish();
+            return;
+        }
+        RosterHead.Snapshot snapshot = requireNonNull(read.snapshot());
+        call = Reading.object(context, snapshot.key(), stored -> {
+            Optional<Roster> base = stored == null ? Optional.empty() : Json.decode(stored.body(), Roster.class);
+            if (base.isPresent() && base.get().epoch() == snapshot.epoch()) {
+                context.report(Event.SNAPSHOT_READ, "read the roster's snapshot of epoch " + snapshot.epoch());
+                catchUp(read, found, base.get());
+            } else {
+                snapshotUnusable(snapshot);
+            }
+        });
+    }
+
+    /** A snapshot is deleted once the head has moved on, so its absence is damage only if the head still names it. */
+    private void snapshotUnusable(RosterHead.Snapshot snapshot) {
+        call = Reading.object(context, RosterHead.KEY, again -> {
+            Optional<RosterHead> now = again == null ? Optional.empty() : Json.decode(again.body(), RosterHead.class);
+            if (now.isPresent() && snapshot.equals(now.get().snapshot())) {
+                unusable("the roster's snapshot " + snapshot.key() + " is missing or corrupt");
+            } else {
+                readHead();
+            }
+        });
+    }
+
+    private void adopt(RosterHead read, Roster next, ETag newTag, StoreTime at) {
+        boolean news = next.epoch() != roster.epoch() || damage != null;
+        head = read;
+        tag = newTag;
+        modified = at;
+        revisedAt = context.now();
+        roster = next;
+        damage = null;
+        if (news) {
+            changed.run();
+        }
+    }
+
+    /** Nodes that start later cannot see that the bucket went backwards, so the one that saw it tells them. */
+    private void halt(RosterHead read, ETag readTag, String reason) {
+        if (!haltSent && read.steps().stream().noneMatch(step -> step.change().halt() != null)) {
+            haltSent = true;
+            RosterHead halted = read.with(Change.halting(reason), context.uniqueId(), storeNow);
+            Pursuit.start(context, new Write(RosterHead.KEY, readTag, Json.encode(halted)), _ -> haltSent = false);
+        }
+    }
+
+    private void unusable(String reason) {
+        if (head != null) {
+            boolean first = damage == null;
+            distrust(reason);
+            if (first) {
+                waitingForNext.add(() -> {}); // Read it whole, to halt it.
+            }
+        } else if (!reason.equals(damage)) { // Nothing was trusted yet, so the first good read clears this.
+            damage = reason;
+            context.report(Event.BUCKET_UNUSABLE, reason);
+            changed.run();
+        }
+        finish();
+    }
+
+    private void finish() {
+        answeredAt = context.now();
+        readingSince = null;
+        List<Runnable> tasks = waitingForThis;
+        waitingForThis = new ArrayList<>();
+        tasks.forEach(Runnable::run);
+        if (readingSince == null && !waitingForNext.isEmpty()) {
+            begin();
+        }
+    }
+}

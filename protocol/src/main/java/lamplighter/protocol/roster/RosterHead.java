@@ -1,0 +1,126 @@
+package lamplighter.protocol.roster;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The roster as stored: the recent changes, and a snapshot for a reader that is further behind than they reach. So a
+ * box that keeps up fetches what changed, not the whole fleet.
+ *
+ * @param revision rises with every write, pulses included
+ * @param writes names the last few writes, this one last, so that a reader can tell a successor from a rival history
+ * @param epoch the epoch that the last change made
+ * @param snapshot null while the changes reach back to a fresh start
+ */
+public record RosterHead(
+        String cluster,
+        long floor,
+        long revision,
+        List<String> writes,
+        long epoch,
+        @Nullable Snapshot snapshot,
+        List<Step> steps) {
+    public static final String KEY = "roster";
+    public static final String SNAPSHOTS = "rosters/";
+
+    private static final int WRITES_KEPT = 32;
+
+    /** An immutable object that holds the whole {@link Roster} of that epoch. */
+    public record Snapshot(long epoch, String id) {
+        public Snapshot {
+            requireNonNull(id);
+        }
+
+        public String key() {
+            return SNAPSHOTS + epoch + "-" + id;
+        }
+    }
+
+    /** A change, and about when it was written. */
+    public record Step(StoreTime at, Change change) {
+        public Step {
+            requireNonNull(at);
+            requireNonNull(change);
+        }
+    }
+
+    public RosterHead {
+        requireNonNull(cluster);
+        requireNonNull(writes);
+        boolean complete = snapshot == null
+                ? !steps.isEmpty() && steps.getFirst().change().floor() != null
+                : snapshot.epoch() >= epoch - steps.size() && snapshot.epoch() <= epoch;
+        if (!complete) {
+            throw new IllegalArgumentException("the roster's changes do not reach back to its snapshot");
+        }
+    }
+
+    /**
+     * The head that {@code init} and {@code recover} write. Its epoch and revision lie above the floor.
+     *
+     * @param restart made by {@link Change#restarting}
+     */
+    public static RosterHead fresh(String cluster, String write, StoreTime now, Change restart) {
+        long first = requireNonNull(restart.floor()) + 1;
+        return new RosterHead(cluster, first - 1, first, List.of(write), first, null, List.of(new Step(now, restart)));
+    }
+
+    /** The same roster under a new revision. */
+    public RosterHead pulsed(String newWrite) {
+        return new RosterHead(cluster, floor, revision + 1, writesWith(newWrite), epoch, snapshot, steps);
+    }
+
+    public RosterHead with(Change change, String newWrite, StoreTime now) {
+        var longer = new ArrayList<>(steps);
+        longer.add(new Step(now, change));
+        return new RosterHead(cluster, floor, revision + 1, writesWith(newWrite), epoch + 1, snapshot, longer);
+    }
+
+    /** Points at the snapshot, and drops the changes that it covers and that every poller has had time to see. */
+    public RosterHead restingOn(Snapshot base, StoreTime now, Duration keep) {
+        int dropped = 0;
+        while (epoch - steps.size() + dropped < base.epoch()
+                && now.since(steps.get(dropped).at()).compareTo(keep) > 0) {
+            dropped++;
+        }
+        return new RosterHead(
+                cluster, floor, revision, writes, epoch, base, List.copyOf(steps.subList(dropped, steps.size())));
+    }
+
+    /** False if the two cannot be versions of one history: the bucket went back, and was then written again. */
+    boolean mayFollow(RosterHead other) {
+        long ahead = revision - other.revision;
+        return ahead < 0
+                ? other.mayFollow(this)
+                : epoch >= other.epoch
+                        && (ahead >= writes.size()
+                                || writes.get(writes.size() - 1 - (int) ahead).equals(other.writes.getLast()));
+    }
+
+    private List<String> writesWith(String write) {
+        var recent = new ArrayList<>(writes.subList(Math.max(0, writes.size() + 1 - WRITES_KEPT), writes.size()));
+        recent.add(write);
+        return recent;
+    }
+
+    /** Brings an earlier roster up to this epoch; null if that takes the snapshot. */
+    @Nullable
+    Roster advance(Roster known) {
+        long before = epoch - steps.size();
+        boolean startsFresh = !steps.isEmpty() && steps.getFirst().change().floor() != null;
+        if (known.epoch() == epoch) {
+            return known;
+        } else if (known.epoch() < before && !startsFresh) {
+            return null;
+        }
+        var edit = new RosterEdit(known);
+        steps.subList((int) Math.max(0, known.epoch() - before), steps.size())
+                .forEach(step -> edit.apply(step.change()));
+        return edit.finish();
+    }
+}
