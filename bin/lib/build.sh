@@ -1,0 +1,62 @@
+# shellcheck shell=bash disable=SC2154 # The caller sets root and jdk.
+# Builds a checkout. Nodes run from a copy of the jars, named by their content, so a later build cannot disturb them.
+
+built_jar=$root/cli/target/lib/lamplighter.jar
+builds=$root/target/builds
+
+maven() {
+  command -v mvn >/dev/null || die "Maven was not found. Install it with:"$'\n'"  sudo apt-get install maven"
+  JAVA_HOME=$jdk MAVEN_OPTS="--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
+    mvn -B -f "$root/pom.xml" "$@"
+}
+
+sources_changed() {
+  [[ ! -f $built_jar ]] && return
+  [[ -n $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main -path "$root/simulator/*" -prune \
+    -o -newer "$built_jar" -print -quit) ]]
+}
+
+build_is_stale() {
+  [[ ! -f $builds/current || $built_jar -nt $builds/current ]] || sources_changed
+}
+
+compile() {
+  echo "lamplighter: building..." >&2
+  touch "$builds/started"
+  if ! maven -q -T 1C -Dquick -Dmaven.test.skip -pl cli -am package >"$builds/log" 2>&1 </dev/null; then
+    cat "$builds/log" >&2
+    die "the build failed"
+  fi
+  # Dated from the start, so that a file saved during the build is built next time.
+  touch -r "$builds/started" "$built_jar"
+}
+
+publish() {
+  local id
+  id=$(cat "${built_jar%/*}"/*.jar | cksum | tr ' ' -)
+  if [[ ! -d $builds/$id ]]; then
+    rm -rf "$builds/new"
+    cp -R "${built_jar%/*}" "$builds/new"
+    mv "$builds/new" "$builds/$id"
+  fi
+  touch "$builds/$id"
+  echo "$id" >"$builds/next"
+  touch -r "$built_jar" "$builds/next"
+  mv "$builds/next" "$builds/current"
+  # shellcheck disable=SC2012 # The names are numbers.
+  (cd "$builds" && ls -dt [0-9]* | tail -n +5 | xargs rm -rf)
+}
+
+# Sets lib to a directory of up-to-date jars.
+find_build() {
+  if build_is_stale; then
+    mkdir -p "$builds"
+    (
+      lock
+      if sources_changed; then compile 9>&-; fi
+      if build_is_stale; then publish; fi
+    ) 9>"$builds/lock"
+  fi
+  read -r lib <"$builds/current"
+  lib=$builds/$lib
+}
