@@ -1,0 +1,141 @@
+package lamplighter.protocol.catalog;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the whole catalog in memory for an edge, at the cost of one conditional get per poll.
+ *
+ * <p>It applies the head's log, and reloads the pages that changed only when it has fallen behind the log. Once loaded,
+ * a head that went backwards or is gone, or a page that is corrupt or missing, is damage (rule 3). That lasts until
+ * {@code recover} has rebuilt the catalog: ordinary writes on top of an old disk must not end it.
+ *
+ * <p>Lookups are thread-safe; the rest runs on the protocol thread.
+ */
+public final class CatalogFollower {
+    private static final Duration POLL = Duration.ofMillis(400);
+
+    private final Context context;
+    private final Runnable changed;
+    private final CatalogReader reader;
+
+    private volatile @Nullable LiveRows live;
+    private volatile long version = -1;
+    private volatile @Nullable String damage;
+
+    private long recovered;
+    private boolean reading;
+    private boolean readAgain;
+    private Scheduler.Timer nextPoll = Scheduler.Timer.NONE;
+
+    /** {@code changed} runs after each new version, and when damage is found. */
+    public CatalogFollower(Context context, Runnable changed) {
+        this.context = context;
+        this.changed = changed;
+        this.reader = new CatalogReader(context);
+    }
+
+    public void start() {
+        refreshNow();
+    }
+
+    /** Makes sure that a read begins after this call, without waiting for the next poll. */
+    public void refreshNow() {
+        if (reading) {
+            readAgain = true;
+            return;
+        }
+        reading = true;
+        readAgain = false;
+        nextPoll.cancel();
+        nextPoll = context.after(POLL, this::refreshNow);
+        var _ = reader.head().thenCompose(this::follow).whenComplete((news, failure) -> {
+            // Through the scheduler, so that a future does not swallow a bug's exception.
+            context.scheduler().execute(() -> finish(failure == null ? news : noteDamage(failure)));
+        });
+    }
+
+    /** The live row that serves this name: its own, or else the wildcard's. */
+    public @Nullable Row lookup(String normalisedHost) {
+        LiveRows rows = live;
+        if (rows == null) {
+            return null;
+        }
+        Row exact = rows.get(normalisedHost);
+        if (exact != null) {
+            return exact;
+        }
+        String wildcard = Hostname.wildcardOver(normalisedHost);
+        return wildcard == null ? null : rows.get(wildcard);
+    }
+
+    /** Lookups made after this call are at least this new. -1 until loaded. */
+    public long version() {
+        return version;
+    }
+
+    /** Why lookups cannot be trusted, or null if they can. */
+    public @Nullable String damage() {
+        return damage;
+    }
+
+    /** The live rows, decoded as they are iterated. A million take some tenths of a second. */
+    public Iterable<Row> rows() {
+        LiveRows rows = live;
+        return rows == null ? List.of() : rows;
+    }
+
+    /** Completes with whether anything changed. */
+    private CompletableFuture<Boolean> follow(Catalog newest) {
+        CatalogHead head = newest.head();
+        LiveRows rows = live;
+        if (rows != null) {
+            if (head.version() == version || (damage != null && head.recovered() <= recovered)) {
+                return CompletableFuture.completedFuture(false);
+            }
+            if (head.since() <= version && !rows.isOvergrown()) {
+                head.log().stream().filter(row -> row.version() > version).forEach(rows::apply);
+                return CompletableFuture.completedFuture(publish(rows, head));
+            }
+        }
+        return reader.pages(newest, PageRef.namePages(), rows == null ? null : rows.base())
+                .thenApply(catalog -> publish(new LiveRows(catalog), catalog.head()));
+    }
+
+    private boolean publish(LiveRows rows, CatalogHead head) {
+        live = rows;
+        recovered = head.recovered();
+        version = head.version();
+        damage = null;
+        return true;
+    }
+
+    private boolean noteDamage(Throwable failure) {
+        Throwable cause = Futures.cause(failure);
+        if (!(cause instanceof CatalogDamage)) {
+            throw new IllegalStateException("following the catalog failed", cause);
+        }
+        if (damage != null) {
+            return false;
+        }
+        damage = cause.getMessage();
+        context.report(Event.DAMAGE_FOUND, cause.getMessage() + "; run `lamplighter recover`");
+        return true;
+    }
+
+    private void finish(boolean news) {
+        reading = false;
+        if (readAgain) {
+            refreshNow();
+        }
+        if (news) {
+            changed.run();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package lamplighter.protocol.catalog;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's one mutable object. The catalog is the pages that the head names, overlaid with the head's log, so one
+ * conditional write commits a change of any size.
+ *
+ * @param writes names the last few writes, this one last: that makes the body unique (rule 2), and tells a successor
+ *     from another history
+ * @param recovered the version at which {@code recover} last rebuilt the catalog, or 0
+ * @param slotLimit app number n gets slot n modulo this
+ * @param apps how many apps have ever been given a slot
+ * @param hostnames how many rows are live
+ * @param pages in order of number; an empty page does not exist
+ * @param since the pages hold every row up to this version, and the log holds every later one
+ * @param log the newest row of each key that changed after {@code since}, oldest first
+ * @param reservedMillis asks other writers to hold back for this long, so that a slow change is not starved by quick
+ *     ones; only a hint
+ */
+public record CatalogHead(
+        long version,
+        List<String> writes,
+        long recovered,
+        int slotLimit,
+        long apps,
+        long hostnames,
+        List<PageRef> pages,
+        long since,
+        List<Row> log,
+        long reservedMillis) {
+    public static final String KEY = "catalog/head";
+    public static final int MAX_SLOTS = 1 << 22;
+    public static final int DEFAULT_SLOTS = 1 << 22;
+
+    private static final int WRITES_KEPT = 32;
+
+    public CatalogHead {
+        writes = List.copyOf(writes);
+        pages = List.copyOf(pages);
+        log = List.copyOf(log);
+        if (writes.isEmpty() || version < 1 || since > version || slotLimit < 1 || slotLimit > MAX_SLOTS) {
+            throw new IllegalArgumentException("version, since or slot limit is out of range");
+        }
+    }
+
+    public static CatalogHead empty(int slotLimit, String write) {
+        return new CatalogHead(1, List.of(write), 0, slotLimit, 0, 0, List.of(), 1, List.of(), 0);
+    }
+
+    /** The next version, with the same rows. */
+    public CatalogHead reserving(long millis, String newWrite) {
+        return new CatalogHead(
+                version + 1, writesWith(newWrite), recovered, slotLimit, apps, hostnames, pages, since, log, millis);
+    }
+
+    /** Null if the page is empty. */
+    public @Nullable PageRef page(int number) {
+        int index = Collections.binarySearch(pages, new PageRef(number, 0, ""), comparingInt(PageRef::number));
+        return index < 0 ? null : pages.get(index);
+    }
+
+    /** False if the bucket has gone back since the earlier head, whether or not it has been written to again. */
+    boolean mayFollow(CatalogHead earlier) {
+        long ahead = version - earlier.version;
+        return ahead >= 0
+                && (ahead >= writes.size()
+                        || writes.get(writes.size() - 1 - (int) ahead).equals(earlier.writes.getLast()));
+    }
+
+    List<String> writesWith(String write) {
+        var recent = new ArrayList<>(writes.subList(Math.max(0, writes.size() + 1 - WRITES_KEPT), writes.size()));
+        recent.add(write);
+        return recent;
+    }
+}

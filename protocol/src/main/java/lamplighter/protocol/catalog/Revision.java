@@ -1,0 +1,96 @@
+package lamplighter.protocol.catalog;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The next version of the catalog, worked out but not yet written.
+ *
+ * <p>Changed rows are appended to the log. When that is over its bound, the oldest rows leave it, and each page that
+ * lacks one of them is <em>folded</em>: written again with all of its logged rows. So a small change costs one write
+ * and now and then a page or two, and a large one costs at most one write per page.
+ */
+public final class Revision {
+    /** At 50 changes a second, a follower may fall ten seconds behind before it has to reload pages. */
+    static final int MAX_LOG = 512;
+
+    private final CatalogHead next;
+    private final Map<Integer, List<Row>> changedByFoldedPage = new TreeMap<>();
+
+    /** The numbers in the head that a change may alter. */
+    public record Totals(int slotLimit, long apps, long hostnames) {
+        public static Totals of(CatalogHead head) {
+            return new Totals(head.slotLimit(), head.apps(), head.hostnames());
+        }
+    }
+
+    /** @param changed at most one row per key, each of the next version */
+    public Revision(CatalogHead base, List<Row> changed, Totals totals, String write) {
+        long version = base.version() + 1;
+        var kept = new TreeSet<>(Row.BY_KEY);
+        kept.addAll(base.log());
+        changed.forEach(kept::remove);
+        var log = new ArrayList<Row>();
+        base.log().stream().filter(kept::contains).forEach(log::add);
+        log.addAll(changed);
+
+        int leaving = Math.max(0, log.size() - MAX_LOG);
+        var pages = new TreeMap<Integer, PageRef>();
+        base.pages().forEach(page -> pages.put(page.number(), page));
+        for (Row row : log.subList(0, leaving)) {
+            for (int number : PageRef.of(row)) {
+                PageRef page = pages.get(number);
+                if (page == null || page.version() < row.version()) {
+                    pages.put(number, new PageRef(number, version, write));
+                    changedByFoldedPage.put(number, new ArrayList<>());
+                }
+            }
+        }
+        for (Row row : changed) {
+            for (int number : PageRef.of(row)) {
+                List<Row> rows = changedByFoldedPage.get(number);
+                if (rows != null) {
+                    rows.add(row);
+                }
+            }
+        }
+        next = new CatalogHead(
+                version,
+                base.writesWith(write),
+                base.recovered(),
+                totals.slotLimit(),
+                totals.apps(),
+                totals.hostnames(),
+                List.copyOf(pages.values()),
+                leaving == 0
+                        ? base.since()
+                        : Math.max(base.since(), log.get(leaving - 1).version()),
+                log.subList(leaving, log.size()),
+                0);
+    }
+
+    /** To be written once the folded pages are. */
+    public CatalogHead head() {
+        return next;
+    }
+
+    public List<PageRef> folded() {
+        return changedByFoldedPage.keySet().stream()
+                .map(number -> Objects.requireNonNull(next.page(number)))
+                .toList();
+    }
+
+    /** @param base must have this page loaded */
+    public byte[] body(PageRef folded, Catalog base) {
+        Collection<Row> rows = new TreeSet<>(Row.BY_KEY);
+        // The first row of a key to be added stays, so the change wins.
+        rows.addAll(Objects.requireNonNull(changedByFoldedPage.get(folded.number())));
+        base.rowsIn(folded.number()).forEach(rows::add);
+        return Page.encode(folded, rows);
+    }
+}

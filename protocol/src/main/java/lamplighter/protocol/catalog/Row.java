@@ -1,0 +1,89 @@
+package lamplighter.protocol.catalog;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Comparator;
+
+/**
+ * One fact of the catalog: this hostname belongs, or once belonged, to this app. Rows are keyed by hostname and app, and
+ * at most one row of a hostname is live. The others stay as tombstones, because rule 10 needs to know where a hostname
+ * has been.
+ *
+ * @param slot the app's slot, for ever
+ * @param floor the hostname is served only at generations above this
+ * @param version the catalog version that wrote this row
+ */
+public record Row(String hostname, String app, int slot, long floor, Status status, long version) {
+    /** The order of rows in a page. Two rows compare equal when they have the same key. */
+    public static final Comparator<Row> BY_KEY =
+            Comparator.comparing(Row::hostname).thenComparing(Row::app);
+
+    private static final String SAME_AS_HOSTNAME = "=";
+
+    public enum Status {
+        LIVE,
+        /** Taken from the app, which keeps its state. */
+        REMOVED,
+        /** The app was deleted, and its state is gone. */
+        DELETED
+    }
+
+    public boolean isLive() {
+        return status == Status.LIVE;
+    }
+
+    public Row with(Status newStatus, long newVersion) {
+        return new Row(hostname, app, slot, floor, newStatus, newVersion);
+    }
+
+    /** The stored form: {@code hostname app slot floor status version}. */
+    @JsonValue
+    String line() {
+        String storedApp = app.equals(hostname) ? SAME_AS_HOSTNAME : app;
+        return hostname
+                + ' '
+                + storedApp
+                + ' '
+                + slot
+                + ' '
+                + floor
+                + ' '
+                + status.name().charAt(0)
+                + ' '
+                + version;
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Row parse(String line) {
+        int app = nextField(line, 0);
+        int slot = nextField(line, app);
+        int floor = nextField(line, slot);
+        int status = nextField(line, floor);
+        int version = nextField(line, status);
+        String hostname = line.substring(0, app - 1);
+        return new Row(
+                hostname,
+                line.startsWith(SAME_AS_HOSTNAME, app) ? hostname : line.substring(app, slot - 1),
+                Integer.parseUnsignedInt(line, slot, floor - 1, 10),
+                Long.parseLong(line, floor, status - 1, 10),
+                switch (line.charAt(status)) {
+                    case 'L' -> Status.LIVE;
+                    case 'R' -> Status.REMOVED;
+                    case 'D' -> Status.DELETED;
+                    default -> throw malformed(line);
+                },
+                Long.parseLong(line, version, line.length(), 10));
+    }
+
+    private static int nextField(String line, int from) {
+        int space = line.indexOf(' ', from);
+        if (space <= from) {
+            throw malformed(line);
+        }
+        return space + 1;
+    }
+
+    private static IllegalArgumentException malformed(String line) {
+        return new IllegalArgumentException(Names.quote(line) + " is not a row");
+    }
+}
