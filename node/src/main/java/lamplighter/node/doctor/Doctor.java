@@ -1,0 +1,195 @@
+package lamplighter.node.doctor;
+
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import lamplighter.node.Durations;
+import lamplighter.node.Node;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.time.StoreTime;
+
+/**
+ * Tests that a store provides what the protocol assumes of it (rule 1). It touches only keys of its own under
+ * {@code doctor/}, so it is safe beside a running fleet and beside another doctor.
+ */
+public final class Doctor {
+    private static final String PREFIX = "doctor/";
+    /** A stamp and a Date may each be rounded to a second, in opposite directions. */
+    private static final Duration ROUNDING = Duration.ofSeconds(2);
+    /** Signatures stop working at 15 minutes. */
+    private static final Duration WORRYING_SKEW = Duration.ofMinutes(12);
+
+    private static final Duration ABANDONED = Duration.ofHours(1);
+
+    private final Context context;
+    private final Clock wallClock;
+    private final Probe probe;
+    private final String own;
+
+    public Doctor(Node node, Clock wallClock) {
+        this(node.context(), wallClock);
+    }
+
+    Doctor(Context context, Clock wallClock) {
+        this.context = context;
+        this.wallClock = wallClock;
+        probe = new Probe(context);
+        own = PREFIX + context.uniqueId() + "/";
+    }
+
+    public static boolean passed(List<Finding> findings) {
+        return findings.stream().noneMatch(finding -> finding.verdict() == Finding.Verdict.FAILED);
+    }
+
+    /** Blocks, so it is not for the protocol thread. */
+    public List<Finding> examine() {
+        List<Finding> findings = new ArrayList<>();
+        findings.add(check("access", this::access));
+        if (passed(findings)) {
+            findings.add(check("create", this::create));
+            findings.add(check("swap", this::swap));
+            findings.add(check("missing key", this::missingKey));
+            findings.add(check("reading", this::reading));
+            findings.add(check("listing", this::listing));
+            findings.add(check("clock", this::clock));
+            findings.add(check("race", new Race(probe, own + "race/")::run));
+            sweep();
+        }
+        return findings;
+    }
+
+    private static Finding check(String name, Supplier<Finding> check) {
+        try {
+            return check.get();
+        } catch (Unfit e) {
+            return Finding.failed(name, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Finding access() {
+        String key = own + "access";
+        probe.list(own);
+        probe.create(key);
+        probe.readBack(key);
+        probe.delete(key);
+        if (probe.read(key).isPresent()) {
+            throw new Unfit("a read finds an object that was just deleted");
+        }
+        return Finding.ok("access", "these credentials can list, write, read and delete");
+    }
+
+    private Finding create() {
+        String key = own + "create";
+        probe.create(key);
+        if (probe.put(probe.write(key, null)).isPresent()) {
+            throw new Unfit("the store ignores If-None-Match: a create replaced an existing object");
+        }
+        return Finding.ok("create", "a create over an existing object is refused");
+    }
+
+    private Finding swap() {
+        String key = own + "swap";
+        ETag first = probe.create(key);
+        ETag second = probe.put(probe.write(key, first))
+                .orElseThrow(() -> new Unfit("If-Match with the current tag is refused; on Ceph, try --bare-etags"));
+        if (second.equals(first)) {
+            throw new Unfit("an object keeps its tag when its content changes");
+        }
+        if (probe.put(probe.write(key, first)).isPresent()) {
+            throw new Unfit("the store ignores If-Match: a write with a stale tag was applied");
+        }
+        return Finding.ok("swap", "a write with the current tag is applied, and one with a stale tag is refused");
+    }
+
+    private Finding missingKey() {
+        String key = own + "missing";
+        ETag tag = probe.create(key);
+        probe.delete(key);
+        return probe.put(probe.write(key, tag)).isPresent()
+                ? Finding.warning(
+                        "missing key", "If-Match creates a missing key, as older MinIO does; this is tolerated")
+                : Finding.ok("missing key", "If-Match on a missing key is refused");
+    }
+
+    private Finding reading() {
+        String key = own + "reading";
+        ETag old = probe.create(key);
+        Write write = probe.write(key, old);
+        ETag tag = probe.put(write).orElseThrow(() -> new Unfit("an object cannot be replaced"));
+        if (!(probe.get(key, old) instanceof GetResult.Found found) || !Arrays.equals(found.body(), write.body())) {
+            throw new Unfit("a read after a write gives the old object; the store is not strongly consistent");
+        }
+        if (!found.tag().equals(tag)) {
+            throw new Unfit("a read and a write give different tags for the same object");
+        }
+        return probe.get(key, tag) instanceof GetResult.Unchanged
+                ? Finding.ok("reading", "a read sees the last write, and skips an unchanged object")
+                : Finding.warning("reading", "the store never answers 304, so every poll downloads its object");
+    }
+
+    private Finding listing() {
+        String prefix = own + "listing/";
+        probe.put(probe.write(prefix + "kept", probe.create(prefix + "kept")));
+        probe.create(prefix + "deleted");
+        probe.delete(prefix + "deleted");
+        List<ListResult.Entry> entries = probe.list(prefix);
+        if (!entries.stream().map(ListResult.Entry::key).toList().equals(List.of(prefix + "kept"))) {
+            throw new Unfit("a listing does not show the writes and deletes made before it");
+        }
+        ListResult.Entry entry = entries.getFirst();
+        GetResult.Found found = probe.readBack(entry.key());
+        if (!entry.tag().equals(found.tag())
+                || entry.size() != found.body().length
+                || entry.modified().since(found.modified()).abs().compareTo(Duration.ofSeconds(1)) > 0) {
+            throw new Unfit("a listing and a read disagree about an object's tag, size or time");
+        }
+        return Finding.ok("listing", "it is up to date, and its tags, sizes and times agree with reads");
+    }
+
+    private Finding clock() {
+        String key = own + "clock";
+        var began = context.now();
+        probe.create(key);
+        GetResult.Found found = probe.readBack(key);
+        Duration age = found.now().since(found.modified());
+        if (age.compareTo(ROUNDING.negated()) < 0
+                || age.compareTo(context.now().since(began).plus(ROUNDING)) > 0) {
+            throw new Unfit("a new object is " + Durations.format(age)
+                    + " old by the store's Date; the store's clocks disagree");
+        }
+        long skew = new StoreTime(wallClock.millis()).since(found.now()).toSeconds();
+        String own = Math.abs(skew) <= ROUNDING.toSeconds()
+                ? "agrees with it"
+                : "is " + Math.abs(skew) + "s " + (skew > 0 ? "ahead" : "behind");
+        return Math.abs(skew) > WORRYING_SKEW.toSeconds()
+                ? Finding.warning("clock", "this machine's clock " + own + "; signatures fail at 15 minutes")
+                : Finding.ok("clock", "stamps follow the store's Date, and this machine's clock " + own);
+    }
+
+    /** Deletes this run's objects, and any that an interrupted run or a late racer left. What stays is harmless. */
+    private void sweep() {
+        try {
+            List<ListResult.Entry> entries = probe.list(PREFIX);
+            long newest = entries.stream()
+                    .mapToLong(entry -> entry.modified().epochMillis())
+                    .max()
+                    .orElse(0);
+            CompletableFuture.allOf(entries.stream()
+                            .filter(entry -> entry.key().startsWith(own)
+                                    || newest - entry.modified().epochMillis() > ABANDONED.toMillis())
+                            .map(entry -> probe.startDelete(entry.key()))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (Unfit _) {
+            // The next run tries again.
+        }
+    }
+}
