@@ -1,0 +1,108 @@
+package lamplighter.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import lamplighter.node.HostPort;
+import lamplighter.transport.tls.MutualTls;
+
+/** Opens and closes connections without ever blocking an event loop. Cancelling a dial closes its socket. */
+public final class Sockets {
+    private static final int CONNECT_MILLIS = 3000;
+
+    private Sockets() {}
+
+    /** Connects to {@code HOST:PORT}. The channel's pipeline is the caller's to fill, when the result arrives. */
+    public static Future<Channel> dial(EventLoop loop, String address) {
+        Promise<Channel> result = loop.newPromise();
+        try {
+            HostPort target = HostPort.parse(address);
+            InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
+            if (literal != null) {
+                connect(loop, new InetSocketAddress(literal, target.port()), result);
+            } else {
+                Thread.startVirtualThread(() -> resolveAndConnect(loop, target, result));
+            }
+        } catch (IllegalArgumentException e) {
+            result.tryFailure(e);
+        }
+        return result;
+    }
+
+    /** As {@link #dial}, and succeeds only once the peer has proved that it holds the key with this fingerprint. */
+    public static Future<Channel> dialPinned(EventLoop loop, String address, MutualTls tls, String key) {
+        Promise<Channel> result = loop.newPromise();
+        Future<Channel> plain = dial(loop, address);
+        result.addListener(_ -> plain.cancel(false));
+        plain.addListener(_ -> {
+            if (!plain.isSuccess()) {
+                result.tryFailure(plain.cause());
+                return;
+            }
+            Channel channel = plain.getNow();
+            Future<String> peer = tls.handshake(channel);
+            closeUnlessDelivered(channel, result);
+            peer.addListener(_ -> {
+                if (!peer.isSuccess()) {
+                    result.tryFailure(peer.cause());
+                } else if (!peer.getNow().equals(key)) {
+                    result.tryFailure(new SSLPeerUnverifiedException(address + " holds another key than expected"));
+                } else {
+                    result.trySuccess(channel);
+                }
+            });
+        });
+        return result;
+    }
+
+    /** Closes below TLS, whose goodbye would wait on a peer that may be dead. */
+    public static void closeNow(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        var _ = first == null ? channel.close() : first.close();
+    }
+
+    private static void resolveAndConnect(EventLoop loop, HostPort target, Promise<Channel> result) {
+        try {
+            InetSocketAddress resolved = target.resolve();
+            loop.execute(() -> connect(loop, resolved, result));
+        } catch (IllegalArgumentException e) {
+            result.tryFailure(e);
+        }
+    }
+
+    private static void connect(EventLoop loop, InetSocketAddress address, Promise<Channel> result) {
+        ChannelFuture connecting = new Bootstrap()
+                .group(loop)
+                .channelFactory(EventLoops.sockets())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .disableResolver()
+                .handler(new Quiet())
+                .connect(address);
+        closeUnlessDelivered(connecting.channel(), result);
+        var _ = connecting.addListener(_ -> {
+            if (connecting.isSuccess()) {
+                result.trySuccess(connecting.channel());
+            } else {
+                result.tryFailure(connecting.cause());
+            }
+        });
+    }
+
+    private static void closeUnlessDelivered(Channel channel, Promise<Channel> result) {
+        result.addListener(_ -> {
+            if (!result.isSuccess() && channel.isRegistered()) {
+                closeNow(channel);
+            }
+        });
+    }
+}

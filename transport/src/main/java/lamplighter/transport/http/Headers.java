@@ -1,0 +1,96 @@
+package lamplighter.transport.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
+import static io.netty.handler.codec.http.HttpHeaderNames.PROXY_AUTHENTICATE;
+import static io.netty.handler.codec.http.HttpHeaderNames.PROXY_AUTHORIZATION;
+import static io.netty.handler.codec.http.HttpHeaderNames.TE;
+import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static io.netty.handler.codec.http.HttpHeaderValues.CHUNKED;
+import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
+import static io.netty.handler.codec.http.HttpHeaderValues.WEBSOCKET;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Which headers stop at this hop. */
+public final class Headers {
+    private static final AsciiString OURS = AsciiString.cached("lamplighter");
+    private static final List<AsciiString> HOP_BY_HOP = List.of(
+            CONNECTION,
+            KEEP_ALIVE,
+            UPGRADE,
+            TE,
+            PROXY_AUTHENTICATE,
+            PROXY_AUTHORIZATION,
+            AsciiString.cached("proxy-connection"));
+
+    private Headers() {}
+
+    /** Removes the standard hop-by-hop headers and those that Connection names, but never the framing or the host. */
+    static void dropHopByHop(HttpHeaders headers) {
+        if (headers.contains(CONNECTION)) {
+            for (String value : headers.getAll(CONNECTION)) {
+                for (String token : value.split(",", -1)) {
+                    String name = token.strip();
+                    if (!CONTENT_LENGTH.contentEqualsIgnoreCase(name)
+                            && !TRANSFER_ENCODING.contentEqualsIgnoreCase(name)
+                            && !HOST.contentEqualsIgnoreCase(name)) {
+                        headers.remove(name);
+                    }
+                }
+            }
+        }
+        for (AsciiString name : HOP_BY_HOP) {
+            headers.remove(name);
+        }
+    }
+
+    /** Removes Lamplighter-*, and Lamplighter_*, which CGI-style servers take for the same thing. */
+    static void dropOurs(HttpHeaders headers) {
+        dropIf(
+                headers,
+                name -> name.length() > OURS.length()
+                        && OURS.regionMatches(true, 0, name, 0, OURS.length())
+                        && (name.charAt(OURS.length()) == '-' || name.charAt(OURS.length()) == '_'));
+    }
+
+    /** Removes each header whose name passes the test. */
+    public static void dropIf(HttpHeaders headers, Predicate<CharSequence> unwanted) {
+        List<CharSequence> found = null;
+        for (var each = headers.iteratorCharSequence(); each.hasNext(); ) {
+            CharSequence name = each.next().getKey();
+            if (unwanted.test(name)) {
+                found = found == null ? new ArrayList<>() : found;
+                found.add(name);
+            }
+        }
+        if (found != null) {
+            found.forEach(headers::remove);
+        }
+    }
+
+    /** WebSocket is the one upgrade that is passed on: a tunnel of HTTP/2 would carry requests that nobody checked. */
+    static boolean upgradesToWebSocket(HttpHeaders headers) {
+        return headers.contains(UPGRADE, WEBSOCKET, true) && headers.containsValue(CONNECTION, UPGRADE, true);
+    }
+
+    static void upgradeToWebSocket(HttpHeaders headers) {
+        headers.set(CONNECTION, "Upgrade").set(UPGRADE, WEBSOCKET);
+    }
+
+    /** True if Transfer-Encoding is absent, or says "chunked" once and nothing else. */
+    static boolean hasPlainFraming(HttpHeaders headers) {
+        if (!headers.contains(TRANSFER_ENCODING)) {
+            return true;
+        }
+        Iterator<String> codings = headers.valueStringIterator(TRANSFER_ENCODING);
+        return CHUNKED.contentEqualsIgnoreCase(codings.next()) && !codings.hasNext();
+    }
+}

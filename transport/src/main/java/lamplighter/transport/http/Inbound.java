@@ -1,0 +1,288 @@
+package lamplighter.transport.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import lamplighter.transport.Sockets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incoming connection, which carries one {@link Exchange} at a time.
+ *
+ * <p>A box never just closes an idle connection, because an edge may be writing a request to it, and could not then
+ * know whether an app saw that. It sends a refusal unasked and acts on nothing more. A request that crosses this
+ * farewell takes it for its answer, which is true.
+ */
+final class Inbound extends ChannelInboundHandlerAdapter {
+    private static final System.Logger LOG = System.getLogger(Inbound.class.getName());
+    /** Pieces of pipelined requests. Beyond this the connection closes after the current reply. */
+    private static final int MAX_BACKLOG = 256;
+    /** How long input is still discarded after the last reply, since a reset could destroy that reply unread. */
+    private static final Duration LINGER = Duration.ofSeconds(2);
+    /** While draining, a busy client is left time to send one more request, whose reply tells it to reconnect. */
+    private static final Duration DRAINING_IDLE = Duration.ofSeconds(1);
+
+    private final Channel channel;
+    private final InetSocketAddress peer;
+    private final Loop loop;
+    private final RequestDecoder decoder;
+    private final ArrayDeque<Object> backlog = new ArrayDeque<>(0);
+    private @Nullable Exchange exchange;
+    private boolean headRequest;
+    private boolean dispatching;
+    private boolean unflushed;
+    private boolean takesRequests = true;
+    private boolean closing;
+    private boolean lingering;
+    private long idleSince = System.nanoTime();
+
+    Inbound(Channel channel, Loop loop) {
+        this.channel = channel;
+        this.loop = loop;
+        peer = (InetSocketAddress) channel.remoteAddress();
+        decoder = new RequestDecoder(decoding(loop.limits()));
+        var encoder = new HttpResponseEncoder() {
+            @Override
+            protected boolean isContentAlwaysEmpty(HttpResponse reply) {
+                return headRequest || super.isContentAlwaysEmpty(reply);
+            }
+        };
+        channel.pipeline().addLast(encoder, decoder, this);
+    }
+
+    static HttpDecoderConfig decoding(Limits limits) {
+        return new HttpDecoderConfig()
+                .setMaxInitialLineLength(limits.lineBytes())
+                .setMaxHeaderSize(limits.headerBytes())
+                .setMaxChunkSize(Upload.KEPT_BYTES);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object piece) {
+        dispatching = true;
+        if (backlog.isEmpty() && (!(piece instanceof HttpRequest) || isReadyForRequest())) {
+            dispatch(piece);
+        } else if (backlog.size() < MAX_BACKLOG) {
+            backlog.add(piece);
+        } else {
+            ReferenceCountUtil.release(piece);
+            stopTakingRequests();
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        dispatching = false;
+        advance();
+    }
+
+    private boolean isReadyForRequest() {
+        return exchange == null && channel.isWritable();
+    }
+
+    private void dispatch(Object piece) {
+        switch (piece) {
+            case HttpRequest request when takesRequests -> begin(request);
+            case HttpContent content when exchange != null && exchange.awaitsBody() -> exchange.received(content);
+            case ByteBuf bytes when exchange != null -> exchange.receivedInTunnel(bytes);
+            default -> ReferenceCountUtil.release(piece);
+        }
+    }
+
+    private void begin(HttpRequest request) {
+        headRequest = request.method().equals(HttpMethod.HEAD);
+        Rejection rejection = Rejection.of(request, loop.limits());
+        if (rejection != null) {
+            ReferenceCountUtil.release(request);
+            reject(rejection);
+        } else {
+            exchange = new Exchange(this, loop, request);
+            loop.handler().handle(exchange);
+        }
+    }
+
+    /** Starts whatever pipelined requests can start, and sends on what has been read. */
+    private void advance() {
+        if (dispatching) {
+            return;
+        }
+        dispatching = true;
+        while (!backlog.isEmpty() && (!(backlog.getFirst() instanceof HttpRequest) || isReadyForRequest())) {
+            dispatch(backlog.removeFirst());
+        }
+        dispatching = false;
+        if (exchange != null) {
+            exchange.flushUpstream();
+        } else if (!takesRequests) {
+            closeGently();
+        }
+        updateReading();
+    }
+
+    /** Within a read this waits for its end, so that a head and its body leave together. */
+    void flushUpstreamSoon() {
+        advance();
+    }
+
+    void updateReading() {
+        boolean reading = backlog.isEmpty() && (exchange == null || exchange.wantsInput());
+        if (channel.config().isAutoRead() != reading) {
+            channel.config().setAutoRead(reading);
+        }
+    }
+
+    void replied(boolean keepAlive) {
+        exchange = null;
+        headRequest = false;
+        idleSince = System.nanoTime();
+        if (!keepAlive) {
+            closeGently();
+        }
+        advance();
+    }
+
+    void checkTimeouts(long now) {
+        Limits limits = loop.limits();
+        long idle = now - idleSince;
+        if (exchange != null) {
+            exchange.checkTimeouts(now);
+        } else if (closing || !channel.isWritable()) {
+            if (idle > (lingering ? LINGER : limits.stall()).toNanos()) {
+                cutOff();
+            }
+        } else if (decoder.isWithinHead()) {
+            if (Math.min(idle, now - decoder.headBeganAt()) > limits.head().toNanos()) {
+                reject(Rejection.SLOW_HEAD);
+            }
+        } else if (loop.isOnBox() && (isDraining() || idle > limits.idle().toNanos())) {
+            turnAway(Answers.CLOSING);
+        } else if (idle > (isDraining() ? DRAINING_IDLE : limits.idle()).toNanos()) {
+            closeGently();
+        }
+    }
+
+    private void reject(Rejection rejection) {
+        loop.handler().refused(rejection.reason());
+        sayLast(Answers.refusal(rejection.status(), rejection.reason(), rejection.detail()));
+    }
+
+    /** Refuses whatever request comes next, without reading it. */
+    void turnAway(String reason) {
+        sayLast(Answers.refusal(SERVICE_UNAVAILABLE, reason, "This connection takes no requests: " + reason + "."));
+    }
+
+    private void sayLast(FullHttpResponse response) {
+        HttpUtil.setKeepAlive(response, false);
+        write(response);
+        closeGently();
+    }
+
+    private void closeGently() {
+        if (closing) {
+            return;
+        }
+        closing = true;
+        idleSince = System.nanoTime();
+        stopTakingRequests();
+        updateReading();
+        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
+            lingering = true;
+            idleSince = System.nanoTime();
+            var _ = ((DuplexChannel) channel).shutdownOutput();
+        });
+    }
+
+    private void stopTakingRequests() {
+        takesRequests = false;
+        backlog.forEach(ReferenceCountUtil::release);
+        backlog.clear();
+    }
+
+    /** Closes at once, so that a client sees a begun reply as incomplete. */
+    void cutOff() {
+        flush();
+        stopTakingRequests();
+        Sockets.closeNow(channel);
+    }
+
+    void abandon(Upstream gone) {
+        if (exchange != null) {
+            exchange.abandon(gone);
+        }
+    }
+
+    void becomeTunnel() {
+        channel.pipeline().remove(HttpResponseEncoder.class);
+        channel.pipeline().remove(decoder);
+    }
+
+    void write(Object piece) {
+        unflushed = true;
+        var _ = channel.write(piece, channel.voidPromise());
+    }
+
+    void flush() {
+        if (unflushed) {
+            unflushed = false;
+            channel.flush();
+        }
+    }
+
+    Channel channel() {
+        return channel;
+    }
+
+    InetSocketAddress peer() {
+        return peer;
+    }
+
+    boolean isDraining() {
+        return loop.isDraining() || !takesRequests;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (exchange != null) {
+            exchange.progressed();
+            exchange.updateFlow();
+        } else if (channel.isWritable()) {
+            // Not from within a flush, where the last exchange may still be ending.
+            channel.eventLoop().execute(this::advance);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        stopTakingRequests();
+        if (exchange != null) {
+            exchange.end();
+        }
+        loop.remove(this);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        boolean peersFault = cause instanceof IOException || cause.getCause() instanceof IOException;
+        LOG.log(peersFault ? Level.DEBUG : Level.ERROR, () -> "closing the connection from " + peer, cause);
+        cutOff();
+    }
+}

@@ -1,0 +1,50 @@
+package lamplighter.transport.http;
+
+import java.time.Duration;
+
+/**
+ * The bounds on one relay. Timeouts are checked once a second.
+ *
+ * @param connections incoming connections; more are refused as overloaded
+ * @param headerBytes all the headers of one request or reply; the request line may take half as much again
+ * @param bodyBytes one request's body
+ * @param head from a request's first byte to the end of its headers
+ * @param idle an incoming connection between requests
+ * @param stall a client that neither sends its body nor reads its reply
+ * @param reply an upstream that has not begun its reply
+ * @param quiet a begun reply or a WebSocket on which nothing moves
+ * @param upstreamIdle a pooled connection. Keep it below the upstream's own, or that may close it under a request.
+ */
+public record Limits(
+        int connections,
+        int headerBytes,
+        long bodyBytes,
+        Duration head,
+        Duration idle,
+        Duration stall,
+        Duration reply,
+        Duration quiet,
+        Duration upstreamIdle) {
+
+    /** What a client may send to an edge. */
+    public static final int CLIENT_HEADER_BYTES = 32 * 1024;
+
+    /**
+     * A box's peers are edges, which police the clients, so each bound here only backs up the edge's own. An app's
+     * idle connection is given up after a second, before any common server would close it.
+     */
+    public static final Limits BOX = new Limits(
+            20_000,
+            CLIENT_HEADER_BYTES + 4096,
+            Long.MAX_VALUE,
+            Duration.ofMinutes(1),
+            Duration.ofMinutes(5),
+            Duration.ofHours(1),
+            Duration.ofHours(1),
+            Duration.ofHours(2),
+            Duration.ofSeconds(1));
+
+    int lineBytes() {
+        return headerBytes / 2;
+    }
+}

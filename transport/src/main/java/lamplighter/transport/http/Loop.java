@@ -1,0 +1,116 @@
+package lamplighter.transport.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import lamplighter.transport.Sockets;
+import lamplighter.transport.tls.MutualTls;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's share of a relay. A request and its upstream connection are always on the same loop, so nothing on
+ * the path of a request takes a lock. One sweep a second enforces every timeout, so no request sets a timer either.
+ */
+final class Loop {
+    private final EventLoop eventLoop;
+    private final Limits limits;
+    private final Handler handler;
+    private final @Nullable MutualTls toBoxes;
+    private final Pool pool;
+    private final Set<Inbound> inbounds = new HashSet<>();
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private final Future<?> sweeper;
+    private boolean draining;
+
+    Loop(EventLoop eventLoop, Limits limits, Handler handler, @Nullable MutualTls toBoxes) {
+        this.eventLoop = eventLoop;
+        this.limits = limits;
+        this.handler = handler;
+        this.toBoxes = toBoxes;
+        pool = new Pool(limits);
+        sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
+    }
+
+    Inbound add(Channel channel) {
+        var inbound = new Inbound(channel, this);
+        inbounds.add(inbound);
+        return inbound;
+    }
+
+    void remove(Inbound inbound) {
+        inbounds.remove(inbound);
+        checkDrained();
+    }
+
+    Future<Channel> dial(Upstream upstream) {
+        String key = upstream.key();
+        if ((key == null) != (toBoxes == null)) {
+            throw new IllegalArgumentException("an edge forwards only to boxes, and a box only to apps: " + upstream);
+        }
+        return key == null || toBoxes == null
+                ? Sockets.dial(eventLoop, upstream.address())
+                : Sockets.dialPinned(eventLoop, upstream.address(), toBoxes, key);
+    }
+
+    void abandon(Upstream upstream) {
+        eventLoop.execute(() -> {
+            pool.closeAll(upstream);
+            List.copyOf(inbounds).forEach(inbound -> inbound.abandon(upstream));
+        });
+    }
+
+    CompletableFuture<Void> drain() {
+        eventLoop.execute(() -> {
+            draining = true;
+            sweep();
+            checkDrained();
+        });
+        return drained;
+    }
+
+    void close() {
+        sweeper.cancel(false);
+        eventLoop.execute(() -> {
+            List.copyOf(inbounds).forEach(Inbound::cutOff);
+            pool.closeStale(System.nanoTime() + 2 * limits.upstreamIdle().toNanos());
+        });
+    }
+
+    private void checkDrained() {
+        if (draining && inbounds.isEmpty()) {
+            drained.complete(null);
+        }
+    }
+
+    private void sweep() {
+        long now = System.nanoTime();
+        pool.closeStale(now);
+        List.copyOf(inbounds).forEach(inbound -> inbound.checkTimeouts(now));
+    }
+
+    /** True on a box, whose clients are edges. */
+    boolean isOnBox() {
+        return toBoxes == null;
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    Pool pool() {
+        return pool;
+    }
+
+    Limits limits() {
+        return limits;
+    }
+
+    Handler handler() {
+        return handler;
+    }
+}

@@ -1,0 +1,29 @@
+package lamplighter.transport.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** Follows one {@link Exchange}, on its event loop. */
+public interface Observer {
+    Observer NONE = new Observer() {};
+
+    /**
+     * Asked before each piece of an app's reply leaves, so it must be cheap. False holds the reply, and stops reading
+     * more of it, until {@link Exchange#resumeReply} or {@link Exchange#fail}.
+     */
+    default boolean replyMayLeave() {
+        return true;
+    }
+
+    /** A box refused the request, so no app saw it. The exchange is waiting again. */
+    default void refused(Exchange exchange, String reason) {
+        exchange.refuse(HttpResponseStatus.SERVICE_UNAVAILABLE, reason, "The box refused the request.");
+    }
+
+    /** No connection was made, so no app saw the request. The exchange is waiting again. */
+    default void unreachable(Exchange exchange, String why) {
+        exchange.refuse(HttpResponseStatus.SERVICE_UNAVAILABLE, Answers.UNREACHABLE, "The app cannot be reached.");
+    }
+
+    /** Called once: the reply was handed to the socket, or the client or the upstream went away. */
+    default void ended() {}
+}

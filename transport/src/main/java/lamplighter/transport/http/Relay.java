@@ -1,0 +1,147 @@
+package lamplighter.transport.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import lamplighter.transport.EventLoops;
+import lamplighter.transport.Sockets;
+import lamplighter.transport.tls.Identity;
+import lamplighter.transport.tls.MutualTls;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A streaming HTTP/1.1 relay: from clients to boxes on an edge, from edges to apps on a box. A {@link Handler} decides
+ * on each {@link Exchange}. Unless it says otherwise, a method may be called from any thread.
+ */
+public final class Relay implements AutoCloseable {
+    /** Connections over the limit that are still told why. Further ones are closed at once. */
+    private static final int OVERFLOW = 256;
+
+    private final EventLoopGroup group;
+    private final Limits limits;
+    private final Handler handler;
+    private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
+    private final AtomicInteger connections = new AtomicInteger();
+    private volatile @Nullable Channel listener;
+
+    private Relay(EventLoopGroup group, Limits limits, Handler handler, @Nullable MutualTls toBoxes) {
+        this.group = group;
+        this.limits = limits;
+        this.handler = handler;
+        for (EventExecutor executor : group) {
+            loops.put(executor, new Loop((EventLoop) executor, limits, handler, toBoxes));
+        }
+    }
+
+    /** An edge's relay. */
+    public static Relay toBoxes(EventLoopGroup group, Limits limits, Identity own, Handler handler) {
+        return new Relay(group, limits, handler, MutualTls.client(own, MutualTls.HTTP));
+    }
+
+    /** A box's relay, which gets its connections from a {@code BoxPort}. */
+    public static Relay toApps(EventLoopGroup group, Limits limits, Handler handler) {
+        return new Relay(group, limits, handler, null);
+    }
+
+    /** Serves plain HTTP. Returns the bound address. Not from an event loop. */
+    public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+        return listen(address, this::serve);
+    }
+
+    /** Gives each accepted connection to the caller, on its event loop, to {@link #serve} or to use otherwise. */
+    public InetSocketAddress listen(InetSocketAddress address, Consumer<Channel> accepted) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(group)
+                .channelFactory(EventLoops.listeners())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+                        if (connections.incrementAndGet() > limits.connections() + OVERFLOW) {
+                            Sockets.closeNow(channel);
+                        } else {
+                            accepted.accept(channel);
+                        }
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on %s:%d: %s"
+                            .formatted(
+                                    address.getHostString(),
+                                    address.getPort(),
+                                    bound.cause().getMessage()),
+                    bound.cause());
+        }
+        listener = bound.channel();
+        return (InetSocketAddress) bound.channel().localAddress();
+    }
+
+    /** Takes requests from an open connection. On its event loop only. */
+    public void serve(Channel channel) {
+        Loop loop = loopOf(channel);
+        if (loop.isDraining()) {
+            turnAway(channel, Answers.CLOSING);
+        } else if (connections.get() > limits.connections()) {
+            turnAway(channel, Answers.OVERLOADED);
+        } else {
+            loop.add(channel);
+        }
+    }
+
+    /** Refuses the connection's first request unread, and closes it. On its event loop only. */
+    public void turnAway(Channel channel, String reason) {
+        handler.refused(reason);
+        loopOf(channel).add(channel).turnAway(reason);
+    }
+
+    /** Closes every connection to the upstream. A request in flight gets 502, or is cut off if its reply has begun. */
+    public void abandon(Upstream upstream) {
+        loops.values().forEach(loop -> loop.abandon(upstream));
+    }
+
+    /** Open incoming connections. */
+    public int connections() {
+        return connections.get();
+    }
+
+    /** Stops listening, and closes each HTTP connection after its current reply. Completes when none is left. */
+    public CompletableFuture<Void> drain() {
+        stopListening();
+        return CompletableFuture.allOf(loops.values().stream().map(Loop::drain).toArray(CompletableFuture[]::new));
+    }
+
+    /** Stops listening, and cuts every HTTP connection off. */
+    @Override
+    public void close() {
+        stopListening();
+        loops.values().forEach(Loop::close);
+    }
+
+    private void stopListening() {
+        Channel channel = listener;
+        if (channel != null) {
+            var _ = channel.close();
+        }
+    }
+
+    private Loop loopOf(Channel channel) {
+        return Objects.requireNonNull(loops.get(channel.eventLoop()));
+    }
+}

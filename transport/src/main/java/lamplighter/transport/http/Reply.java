@@ -1,0 +1,154 @@
+package lamplighter.transport.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderValues.CHUNKED;
+import static io.netty.handler.codec.http.HttpHeaderValues.CLOSE;
+import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
+import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reply on its way to the client, framed as that client needs. Each piece leaves only if the exchange's observer
+ * allows it at that moment. While pieces are held the upstream is not read, so at most one read's worth waits here.
+ */
+final class Reply {
+    private final Exchange exchange;
+    private final Inbound inbound;
+    private final boolean oldClient;
+    private final boolean headRequest;
+    private boolean keepAlive;
+    private @Nullable ArrayDeque<Object> held;
+    private boolean begun;
+    private boolean tunnel;
+
+    Reply(Exchange exchange, Inbound inbound, HttpRequest request) {
+        this.exchange = exchange;
+        this.inbound = inbound;
+        oldClient = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        headRequest = request.method().equals(HttpMethod.HEAD);
+        keepAlive = HttpUtil.isKeepAlive(request);
+    }
+
+    /** Takes ownership of a head, a piece of body, a whole response or a tunnel's bytes. */
+    void send(Object piece) {
+        if (held == null && exchange.replyMayLeave()) {
+            sendUnchecked(piece);
+        } else if (exchange.isOpen()) {
+            held = held == null ? new ArrayDeque<>() : held;
+            held.add(piece);
+        } else {
+            ReferenceCountUtil.release(piece);
+        }
+    }
+
+    void resume() {
+        ArrayDeque<Object> waiting = held;
+        held = null;
+        if (waiting != null) {
+            waiting.forEach(this::send);
+            flush();
+        }
+    }
+
+    void dropHeld() {
+        if (held != null) {
+            held.forEach(ReferenceCountUtil::release);
+            held = null;
+        }
+    }
+
+    /** For what no app said: our own refusals and errors. */
+    void sendUnchecked(Object piece) {
+        if (!exchange.isOpen()) {
+            ReferenceCountUtil.release(piece);
+            return;
+        }
+        if (piece instanceof HttpResponse head) {
+            head.setProtocolVersion(HttpVersion.HTTP_1_1);
+            if (head.status().code() == SWITCHING_PROTOCOLS.code()) {
+                switchProtocols(head);
+                return;
+            }
+            if (head.status().code() < 200) {
+                sendInterim(head);
+                return;
+            }
+            frame(head);
+        }
+        boolean last = piece instanceof LastHttpContent;
+        if (!(last && tunnel)) {
+            inbound.write(piece);
+        }
+        if (last) {
+            flush();
+            exchange.replied(keepAlive);
+        }
+    }
+
+    private void sendInterim(HttpResponse interim) {
+        if (oldClient) {
+            ReferenceCountUtil.release(interim);
+        } else {
+            inbound.write(interim);
+            flush();
+        }
+    }
+
+    private void switchProtocols(HttpResponse head) {
+        begun = true;
+        tunnel = true;
+        keepAlive = false;
+        Headers.upgradeToWebSocket(head.headers());
+        inbound.write(head);
+        inbound.becomeTunnel();
+    }
+
+    private void frame(HttpResponse head) {
+        begun = true;
+        HttpHeaders headers = head.headers();
+        int status = head.status().code();
+        boolean bodiless = headRequest || status == 204 || status == 304;
+        keepAlive &= !inbound.isDraining() && exchange.requestCanFinish();
+        if (!bodiless && !headers.contains(CONTENT_LENGTH)) {
+            if (oldClient) {
+                headers.remove(TRANSFER_ENCODING);
+                keepAlive = false;
+            } else {
+                headers.set(TRANSFER_ENCODING, CHUNKED);
+            }
+        }
+        if (!keepAlive) {
+            headers.set(CONNECTION, CLOSE);
+        } else if (oldClient) {
+            headers.set(CONNECTION, KEEP_ALIVE);
+        }
+    }
+
+    void flush() {
+        inbound.flush();
+    }
+
+    boolean hasBegun() {
+        return begun;
+    }
+
+    boolean isHeld() {
+        return held != null;
+    }
+
+    void closeAfterwards() {
+        keepAlive = false;
+    }
+}

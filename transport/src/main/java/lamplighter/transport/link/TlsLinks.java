@@ -1,0 +1,34 @@
+package lamplighter.transport.link;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Executor;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.link.Link;
+import lamplighter.protocol.link.LinkListener;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.routing.Links;
+import lamplighter.transport.Sockets;
+import lamplighter.transport.tls.Identity;
+import lamplighter.transport.tls.MutualTls;
+
+/** An edge's links: one connection to each box, pinned to the key that the roster gives for it. */
+public final class TlsLinks implements Links {
+    private final EventLoopGroup group;
+    private final Executor protocol;
+    private final MutualTls tls;
+
+    public TlsLinks(EventLoopGroup group, Executor protocol, Identity own) {
+        this.group = group;
+        this.protocol = protocol;
+        tls = MutualTls.client(own, MutualTls.LINK);
+    }
+
+    @Override
+    public Link<ToBox> open(Member member, LinkListener<ToEdge> listener) {
+        Profile box = member.profile();
+        return LinkChannel.open(
+                group.next(), protocol, loop -> Sockets.dialPinned(loop, box.address(), tls, box.key()), listener);
+    }
+}

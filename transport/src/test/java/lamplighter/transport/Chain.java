@@ -1,0 +1,74 @@
+package lamplighter.transport;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import lamplighter.node.HostPort;
+import lamplighter.transport.http.Handler;
+import lamplighter.transport.http.Limits;
+import lamplighter.transport.http.Relay;
+import lamplighter.transport.http.Upstream;
+import lamplighter.transport.tls.Identity;
+
+/** Client, edge relay, TLS, box relay, app. The test plays the client and the app, and may replace either decision. */
+final class Chain implements AutoCloseable {
+    static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    static final Identity EDGE = Identity.generate();
+    static final Identity BOX = Identity.generate();
+    private static final Duration LONG = Duration.ofMinutes(1);
+
+    private final EventLoopGroup group = EventLoops.create("test", 1);
+    private final ServerSocket appPort = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    final Upstream app = Upstream.app("app", "127.0.0.1:" + appPort.getLocalPort());
+    final Relay boxRelay;
+    final Relay edgeRelay;
+    final Upstream box;
+    final InetSocketAddress edge;
+    volatile Handler onBox = exchange -> exchange.forward(app);
+    volatile Handler onEdge;
+    volatile BiConsumer<String, Consumer<Boolean>> isEdge =
+            (key, verdict) -> verdict.accept(key.equals(EDGE.fingerprint()));
+
+    Chain() throws IOException {
+        this(limits(100, Long.MAX_VALUE, LONG));
+    }
+
+    Chain(Limits edgeLimits) throws IOException {
+        appPort.setSoTimeout(30_000);
+        boxRelay = Relay.toApps(group, limits(100, Long.MAX_VALUE, LONG), exchange -> onBox.handle(exchange));
+        var port = new BoxPort(BOX, boxRelay, Runnable::run, (key, verdict) -> isEdge.accept(key, verdict), _ -> {
+            throw new AssertionError("no link was opened");
+        });
+        box = new Upstream("box", HostPort.of(port.listen(ANY_PORT)).toString(), BOX.fingerprint());
+        onEdge = exchange -> exchange.forward(box);
+        edgeRelay = Relay.toBoxes(group, edgeLimits, EDGE, exchange -> onEdge.handle(exchange));
+        edge = edgeRelay.listen(ANY_PORT);
+    }
+
+    static Limits limits(int connections, long bodyBytes, Duration each) {
+        return new Limits(connections, Limits.CLIENT_HEADER_BYTES, bodyBytes, each, each, each, each, each, LONG);
+    }
+
+    RawClient client() throws IOException {
+        return new RawClient(edge);
+    }
+
+    /** The app's end of the box's next connection. */
+    RawClient accept() throws IOException {
+        return new RawClient(appPort.accept());
+    }
+
+    @Override
+    public void close() throws IOException {
+        edgeRelay.close();
+        boxRelay.close();
+        appPort.close();
+        group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,218 @@
+package lamplighter.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import lamplighter.transport.http.Envelope;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What a client and an app see of each other, through both relays. */
+class RelayTest {
+    static final String GET = "GET / HTTP/1.1\nHost: shop.example\n\n";
+    static final String OK = "HTTP/1.1 200 OK\nContent-Length: 2\n\nok";
+
+    @AutoClose
+    final Chain chain = new Chain();
+
+    @AutoClose
+    final RawClient client = chain.client();
+
+    RelayTest() throws IOException {}
+
+    @Test
+    void requestsShareConnectionsAndLoseHopByHopHeaders() throws IOException {
+        client.send("""
+                POST /a?b=c HTTP/1.1
+                Host: shop.example
+                Connection: X-Private, Content-Length, Host
+                X-Private: 1
+                Keep-Alive: 5
+                Upgrade: h2c
+                X-Kept: 2
+                Content-Length: 5
+
+                hello""");
+        try (var app = chain.accept()) {
+            var seen = app.read();
+            assertThat(seen.line()).isEqualTo("POST /a?b=c HTTP/1.1");
+            assertThat(seen.headers()).containsOnlyKeys("Host", "X-Kept", "Content-Length");
+            assertThat(seen.body()).isEqualTo("hello");
+            app.send("HTTP/1.1 201 Created\nConnection: X-Inner\nX-Inner: 1\nContent-Length: 2\n\nhi");
+            var reply = client.read();
+            assertThat(reply.status()).isEqualTo(201);
+            assertThat(reply.headers()).containsOnlyKeys("Content-Length");
+
+            client.send(GET);
+            assertThat(app.read().line()).isEqualTo("GET / HTTP/1.1");
+            app.send(OK);
+            assertThat(client.read().body()).isEqualTo("ok");
+        }
+    }
+
+    @Test
+    void neitherClientNorAppCanForgeOurHeaders() throws IOException {
+        var envelope = new CompletableFuture<Envelope>();
+        chain.onEdge = exchange -> {
+            new Envelope("shop", 7, 1L << 52, 3).writeTo(exchange.request().headers());
+            exchange.forward(chain.box);
+        };
+        chain.onBox = exchange -> {
+            envelope.complete(exchange.envelope());
+            exchange.forward(chain.app);
+        };
+        client.send("GET / HTTP/1.1\nHost: a\nLamplighter-Route: 1 1 1 other\nlamplighter_x: 1\n\n");
+        try (var app = chain.accept()) {
+            assertThat(app.read().headers()).containsOnlyKeys("Host");
+            app.send("HTTP/1.1 503 No\nLamplighter-Refused: moving\nContent-Length: 4\n\nmine");
+            var reply = client.read();
+            assertThat(reply.refusal()).isNull();
+            assertThat(reply.body()).isEqualTo("mine");
+        }
+        assertThat(envelope.join()).isEqualTo(new Envelope("shop", 7, 1L << 52, 3));
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+        client.send("HEAD /1 HTTP/1.1\nHost: a\n\nPUT /2 HTTP/1.1\nHost: a\nContent-Length: 1\n\nx" + GET);
+        try (var app = chain.accept()) {
+            assertThat(app.read().line()).startsWith("HEAD /1");
+            app.send("HTTP/1.1 200 OK\nContent-Length: 99\n\n");
+            assertThat(app.read().body()).isEqualTo("x");
+            app.send("HTTP/1.1 204 No Content\n\n");
+            app.read();
+            app.send(OK);
+            assertThat(client.head().headers()).containsEntry("Content-Length", "99");
+            assertThat(client.read().status()).isEqualTo(204);
+            assertThat(client.read().body()).isEqualTo("ok");
+        }
+    }
+
+    @Test
+    void eventsArriveAsTheyAreSentEvenFromAnAppThatEndsByClosing() throws IOException {
+        client.send(GET);
+        try (var app = chain.accept()) {
+            app.read();
+            app.send("HTTP/1.1 103 Early Hints\nLink: </a>\n\nHTTP/1.0 200 OK\nContent-Type: text/event-stream\n\n");
+            assertThat(client.head().headers()).containsEntry("Link", "</a>");
+            assertThat(client.head().headers()).containsEntry("Transfer-Encoding", "chunked");
+            for (String event : new String[] {"data: 1", "data: 2"}) {
+                app.send(event);
+                assertThat(client.chunk()).isEqualTo(event);
+            }
+        }
+        assertThat(client.chunk()).isEmpty();
+    }
+
+    @Test
+    void anOldClientGetsNoChunks() throws IOException {
+        client.send("GET / HTTP/1.0\nHost: a\nConnection: keep-alive\n\n");
+        try (var app = chain.accept()) {
+            app.read();
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n2\nok\n0\n\n");
+            assertThat(client.head().headers()).containsOnlyKeys("Connection");
+            assertThat(client.rest()).isEqualTo("ok");
+        }
+    }
+
+    @Test
+    void aReplyCutShortIsNotPassedOffAsWhole() throws IOException {
+        client.send(GET);
+        try (var app = chain.accept()) {
+            app.read();
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n2\nok\n");
+            client.head();
+            assertThat(client.chunk()).isEqualTo("ok");
+        }
+        assertThatThrownBy(client::chunk).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void continueComesOnceTheAppIsConnected() throws IOException {
+        client.send("PUT / HTTP/1.1\nHost: a\nExpect: 100-continue\nContent-Length: 2\n\n");
+        try (var app = chain.accept()) {
+            assertThat(client.head().status()).isEqualTo(100);
+            client.send("hi");
+            var seen = app.read();
+            assertThat(seen.headers()).doesNotContainKey("Expect");
+            assertThat(seen.body()).isEqualTo("hi");
+            app.send(OK);
+            assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aWebSocketCarriesBytesBothWaysUntilOneSideCloses() throws IOException {
+        client.send("GET / HTTP/1.1\nHost: a\nConnection: keep-alive, Upgrade\nUpgrade: WebSocket\n\n");
+        try (var app = chain.accept()) {
+            assertThat(app.read().headers()).containsEntry("Upgrade", "websocket");
+            app.send("HTTP/1.1 101 Go\nConnection: Upgrade\nUpgrade: websocket\nSec-WebSocket-Accept: x\n\nfirst");
+            assertThat(client.head().status()).isEqualTo(101);
+            assertThat(client.bytes(5)).isEqualTo("first");
+            client.sendExactly("\0\u00ffnot http");
+            assertThat(app.bytes(10)).isEqualTo("\0\u00ffnot http");
+            app.send("last");
+        }
+        assertThat(client.rest()).isEqualTo("last");
+    }
+
+    @Test
+    void anUpgradeThatNobodyAskedForIsABadGateway() throws IOException {
+        client.send(GET);
+        try (var app = chain.accept()) {
+            app.read();
+            app.send("HTTP/1.1 101 Go\nConnection: Upgrade\nUpgrade: websocket\n\n");
+            assertThat(client.read().status()).isEqualTo(502);
+        }
+    }
+
+    @Test
+    void aClientThatLeavesClosesTheAppsConnection() throws IOException {
+        client.send(GET);
+        try (var app = chain.accept()) {
+            app.read();
+            client.close();
+            assertThat(app.rest()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSlowReaderHoldsTheWriterBackInEachDirection() throws Exception {
+        String framing = "Content-Length: " + (256 << 20) + "\n\n";
+        client.send("PUT / HTTP/1.1\nHost: a\n" + framing);
+        try (var app = chain.accept()) {
+            app.head();
+            assertHeldBackThenDelivered(client, app);
+            app.send("HTTP/1.1 200 OK\n" + framing);
+            client.head();
+            assertHeldBackThenDelivered(app, client);
+        }
+    }
+
+    /** The kernel's buffers for three connections hold some tens of MiB; a relay that buffered would take all 256. */
+    private static void assertHeldBackThenDelivered(RawClient from, RawClient to) throws Exception {
+        String mebibyte = "0123456789abcdef".repeat(1 << 16);
+        var written = new AtomicLong();
+        Thread writer = Thread.ofPlatform().start(() -> {
+            try {
+                while (written.get() < 256) {
+                    from.sendExactly(mebibyte);
+                    written.incrementAndGet();
+                }
+            } catch (IOException e) {
+                throw new AssertionError(e);
+            }
+        });
+        for (long before = -1; before != written.get(); Thread.sleep(300)) {
+            before = written.get();
+        }
+        assertThat(written.get()).isLessThan(128);
+        for (int i = 0; i < 256; i++) {
+            assertThat(to.bytes(1 << 20).equals(mebibyte)).isTrue();
+        }
+        writer.join();
+    }
+}
