@@ -35,7 +35,8 @@ final class Listing {
 
     private Page page(String clusterPrefix, StoreTime now) {
         List<Entry> entries = new ArrayList<>();
-        for (int from = xml.indexOf("<Contents>"), to; from >= 0; from = xml.indexOf("<Contents>", to)) {
+        int to = 0;
+        for (int from = xml.indexOf("<Contents>"); from >= 0; from = xml.indexOf("<Contents>", to)) {
             to = xml.indexOf("</Contents>", from);
             if (to < 0) {
                 throw new Malformed("an entry of its listing has no end");
@@ -51,6 +52,10 @@ final class Listing {
                             field("<LastModified>", from, to),
                             text -> new StoreTime(Instant.parse(text).toEpochMilli())),
                     Long.parseLong(field("<Size>", from, to))));
+        }
+        String count = Xml.text(xml, "KeyCount");
+        if (count != null && Integer.parseInt(count) > entries.size()) {
+            throw new Malformed("its listing counts " + count + " keys and holds " + entries.size());
         }
         boolean more = field("<IsTruncated>", 0, xml.length()).equals("true");
         return new Page(entries, more ? field("<NextContinuationToken>", 0, xml.length()) : null, now);

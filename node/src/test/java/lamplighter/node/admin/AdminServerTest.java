@@ -1,0 +1,178 @@
+package lamplighter.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AdminServerTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    private final CompletableFuture<Stream> stream = new CompletableFuture<>();
+    private AdminServer server;
+    private int port;
+
+    private void start(Access access, Limits limits) throws IOException {
+        server = new AdminServer(new InetSocketAddress(LOOPBACK, 0), access, limits)
+                .readiness(() -> Optional.of("no roster yet"))
+                .get("/v1/names/*", exchange -> exchange.json(200, Map.of(exchange.rest(), "" + exchange.query("q"))))
+                .route("PUT", "/v1/names/*", exchange -> Thread.startVirtualThread(() -> exchange.text(200, "put")))
+                .get("/stream", exchange -> stream.complete(exchange.stream("text/plain")))
+                .get("/broken", _ -> {
+                    throw new IllegalStateException("expected by the test");
+                });
+        port = server.start().port();
+    }
+
+    private void start() throws IOException {
+        start(new Access(true, "secret"), Limits.DEFAULT);
+    }
+
+    @AfterEach
+    void stop() {
+        if (server != null) {
+            server.close();
+        }
+    }
+
+    private Socket send(String text) throws IOException {
+        var socket = new Socket(LOOPBACK, port);
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    private String ask(String request, String header) throws IOException {
+        try (var socket = send(request + " HTTP/1.1\r\n" + header + "\r\nConnection: close\r\n\r\n")) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET /healthz, 200, ok",
+        "GET /readyz, 503, no roster yet",
+        "GET /v1/names/%2A.a?q=1, 200, '{\"*.a\":\"1\"}'",
+        "GET /v1/names/, 404, no such path",
+        "GET /v1/names/%zz, 400, escape",
+        "DELETE /v1/names/a, 405, 'GET, PUT'",
+        "GET /broken, 500, log"
+    })
+    void routes(String request, int status, String text) throws IOException {
+        start();
+        assertThat(ask(request, "Authorization: Bearer secret"))
+                .startsWith("HTTP/1.1 " + status)
+                .contains(text);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, secret, GET /v1/names/a, none, 200",
+        "true, secret, PUT /v1/names/a, none, 401",
+        "true, secret, PUT /v1/names/a, Bearer wrong, 401",
+        "true, secret, PUT /v1/names/a, Bearer secret, 200",
+        "true, , PUT /v1/names/a, Bearer secret, 403",
+        "false, , GET /healthz, none, 200",
+        "false, , GET /readyz, none, 503",
+        "false, , GET /v1/names/a, none, 403",
+        "false, secret, GET /v1/names/a, none, 401",
+        "false, secret, GET /v1/names/a, Bearer secret, 200",
+        "false, secret, GET /v1/names/a, Basic dTpzZWNyZXQ=, 200",
+        "false, secret, PUT /v1/names/a, Basic dTpzZWNyZXQ=, 401"
+    })
+    void theTokenRule(boolean loopback, String token, String request, String authorization, int status)
+            throws IOException {
+        start(new Access(loopback, token), Limits.DEFAULT);
+        assertThat(ask(request, "Authorization: " + authorization)).startsWith("HTTP/1.1 " + status);
+    }
+
+    @Test
+    void anEmptyTokenIsRefused() {
+        assertThatIllegalArgumentException().isThrownBy(() -> new Access(true, ""));
+    }
+
+    @Test
+    void oversizedRequestsAreRefused() throws IOException {
+        start();
+        assertThat(status("GET /" + "a".repeat(Limits.REQUEST_LINE_BYTES), "A: b"))
+                .contains("414");
+        assertThat(status("GET /healthz", "A: " + "b".repeat(Limits.HEADER_BYTES)))
+                .contains("431");
+        assertThat(status("PUT /v1/names/a", "Content-Length: " + (Limits.BODY_BYTES + 1)))
+                .contains("413");
+    }
+
+    private String status(String request, String header) throws IOException {
+        try (var socket = send(request + " HTTP/1.1\r\n" + header + "\r\n\r\n")) {
+            return new String(socket.getInputStream().readNBytes(12), UTF_8);
+        }
+    }
+
+    @Test
+    void aClientThatNeverFinishesItsRequestIsClosed() throws IOException {
+        start(new Access(true, null), new Limits(8, Duration.ofMillis(300)));
+        try (var socket = send("GET /healthz HTTP/1.1\r\n")) {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void connectionsBeyondTheLimitAreClosed() throws IOException {
+        start(new Access(true, null), new Limits(1, Duration.ofMinutes(5)));
+        try (var first = send("GET /healthz HTTP/1.1\r\n\r\n")) {
+            assertThat(first.getInputStream().read()).isEqualTo('H');
+            try (var second = send("")) {
+                assertThat(second.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+    }
+
+    @Test
+    void aStreamReachesItsReader() throws IOException {
+        start();
+        try (var socket = send("GET /stream HTTP/1.1\r\n\r\n")) {
+            assertThat(stream.join().send("change")).isTrue();
+            stream.join().close();
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .endsWith("6\r\nchange\r\n0\r\n\r\n");
+        }
+    }
+
+    @Test
+    void aStreamsReaderThatFallsBehindIsCutOff() throws IOException {
+        start();
+        try (var _ = send("GET /stream HTTP/1.1\r\n\r\n")) {
+            var closed = new CompletableFuture<Boolean>();
+            stream.join().onClose(() -> closed.complete(true));
+            int sent = 0;
+            while (sent < 1000 && stream.join().send("x".repeat(64 << 10))) {
+                sent++;
+            }
+            assertThat(sent).isLessThan(1000);
+            assertThat(closed.join()).isTrue();
+        }
+    }
+
+    @Test
+    void aTakenPortIsNamed() throws IOException {
+        start();
+        assertThatIOException()
+                .isThrownBy(new AdminServer(new InetSocketAddress(LOOPBACK, port), null)::start)
+                .withMessageContaining("--admin")
+                .withMessageContaining(":" + port);
+    }
+}

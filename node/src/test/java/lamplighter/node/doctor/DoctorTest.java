@@ -1,0 +1,89 @@
+package lamplighter.node.doctor;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import lamplighter.node.BootClock;
+import lamplighter.node.doctor.Finding.Verdict;
+import lamplighter.node.doctor.FlawedBucket.Flaw;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DoctorTest {
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+    private final Scheduler scheduler = new Scheduler() {
+        @Override
+        public LocalTick now() {
+            return BootClock.now();
+        }
+
+        @Override
+        public Timer after(Duration delay, Runnable task) {
+            var due = thread.schedule(task, delay.toNanos(), NANOSECONDS);
+            return () -> due.cancel(false);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            thread.execute(task);
+        }
+    };
+
+    @AfterEach
+    void stop() {
+        thread.shutdownNow();
+    }
+
+    private List<Finding> examine(FlawedBucket bucket, Clock clock) {
+        return new Doctor(new Context(scheduler, bucket, new Random(1), (_, _) -> {}), clock).examine();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "LOSES_REPLIES"})
+    void aSoundStorePassesAndIsLeftClean(Flaw flaw) {
+        var bucket = new FlawedBucket(scheduler, flaw);
+        assertThat(examine(bucket, Clock.systemUTC())).hasSize(8).allMatch(each -> each.verdict() == Verdict.OK);
+        assertThat(bucket.objects).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "CREATES_ON_IF_MATCH, missing key, WARNING, tolerated",
+        "IGNORES_IF_NONE_MATCH, create, FAILED, ignores If-None-Match",
+        "IGNORES_IF_MATCH, swap, FAILED, ignores If-Match",
+        "CHECKS_BEFORE_COMMITTING, race, FAILED, not atomic",
+        "LISTS_WRONG_SIZES, listing, FAILED, disagree",
+        "STAMPS_AN_HOUR_EARLY, clock, FAILED, clocks disagree",
+        "FORBIDS_DELETES, access, FAILED, cannot delete"
+    })
+    void eachFlawIsFoundWithItsCause(Flaw flaw, String check, Verdict verdict, String cause) {
+        List<Finding> findings = examine(new FlawedBucket(scheduler, flaw), Clock.systemUTC());
+        Finding first = findings.stream()
+                .filter(each -> each.verdict() != Verdict.OK)
+                .findFirst()
+                .orElseThrow();
+        assertThat(first.check()).isEqualTo(check);
+        assertThat(first.detail()).contains(cause);
+        assertThat(Doctor.passed(findings)).isEqualTo(verdict == Verdict.WARNING);
+    }
+
+    @Test
+    void aClockNearTheSignatureLimitDrawsAWarning() {
+        var skewed = Clock.offset(Clock.systemUTC(), Duration.ofMinutes(-14));
+        assertThat(examine(new FlawedBucket(scheduler, Flaw.NONE), skewed))
+                .anyMatch(each ->
+                        each.verdict() == Verdict.WARNING && each.detail().contains("behind"));
+    }
+}

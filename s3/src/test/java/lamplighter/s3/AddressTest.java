@@ -1,0 +1,67 @@
+package lamplighter.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.net.URI;
+import java.time.Clock;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.http.SdkHttpMethod;
+
+/** Builds requests and connects to nothing. */
+class AddressTest {
+    @ParameterizedTest
+    @CsvSource({
+        "fleet, , eu-west-1, fleet.s3.eu-west-1.amazonaws.com, /roster, 443",
+        "fleet, , cn-north-1, fleet.s3.cn-north-1.amazonaws.com.cn, /roster, 443",
+        "my.fleet, , us-east-1, s3.us-east-1.amazonaws.com, /my.fleet/roster, 443",
+        "fleet, https://Store.example/, auto, store.example, /fleet/roster, 443",
+        "fleet, http://[::1]:9000, us-east-1, [::1]:9000, /fleet/roster, 9000"
+    })
+    void awsGetsTheBucketInTheHostAndOthersInThePath(
+            String bucket, URI endpoint, String region, String host, String target, int port) {
+        var address = Address.of(bucket, endpoint, region);
+        var request = new Request(SdkHttpMethod.GET, "roster", Map.of(), Map.of())
+                .sign(address, region, Client.KEYS.resolveCredentials(), Clock.systemUTC());
+
+        assertThat(request.headers().get("Host")).isEqualTo(host);
+        assertThat(request.uri()).isEqualTo(target);
+        assertThat(request.headers().get("Authorization")).contains("/" + region + "/s3/");
+        assertThat(address.port()).isEqualTo(port);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s3://abc, ''", "s3://abc/, ''", "s3://abc/x/y, x/y/", "s3://abc/x/, x/"})
+    void aPrefixEndsInOneSlash(String text, String prefix) {
+        assertThat(Location.parse(text)).isEqualTo(new Location("abc", prefix));
+        assertThat(Location.parse(Location.parse(text).toString())).isEqualTo(Location.parse(text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abc", "s3://", "s3://AB_C", "s3://a..b", "s3://abc//", "s3://abc/x/../y", "s3://abc/x y"})
+    void aBadBucketIsRefused(String text) {
+        assertThatIllegalArgumentException().isThrownBy(() -> Location.parse(text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "localhost:9000", "ftp://h", "http://", "http://h/fleet", "http://u:p@h", "http://h:99999"})
+    void aBadEndpointIsRefused(String text) {
+        assertThatIllegalArgumentException().isThrownBy(() -> AwsEnvironment.parseEndpoint(text));
+    }
+
+    @Test
+    void theMoreSpecificVariableWins() {
+        var aws = new AwsEnvironment(Map.of(
+                "AWS_REGION", "eu-west-1",
+                "AWS_DEFAULT_REGION", "us-west-2",
+                "AWS_ENDPOINT_URL_S3", "http://127.0.0.1:1",
+                "AWS_ENDPOINT_URL", "http://127.0.0.1:2"));
+        assertThat(aws.region()).isEqualTo("eu-west-1");
+        assertThat(aws.endpoint()).contains(URI.create("http://127.0.0.1:1"));
+    }
+}

@@ -1,0 +1,224 @@
+package lamplighter.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static lamplighter.s3.ScriptedServer.HANG_UP;
+import static lamplighter.s3.ScriptedServer.error;
+import static lamplighter.s3.ScriptedServer.reply;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import javax.net.ServerSocketFactory;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.Failure.Kind;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.time.StoreTime;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class S3BucketTest {
+    private static final StoreTime NOON =
+            new StoreTime(Instant.parse("2027-01-05T12:00:00Z").toEpochMilli());
+
+    private final ScriptedServer server = new ScriptedServer(ServerSocketFactory.getDefault());
+    private final Client client = new Client(server.endpoint("http://127.0.0.1"));
+
+    S3BucketTest() throws IOException {}
+
+    @AfterEach
+    void stop() throws IOException {
+        server.close();
+    }
+
+    private static void assertFailure(Object result, Kind kind, String reason) {
+        assertThat(result).isInstanceOfSatisfying(Failure.class, failure -> {
+            assertThat(failure.reason()).contains(reason);
+            assertThat(failure.kind()).isEqualTo(kind);
+        });
+    }
+
+    @Test
+    void aSwapSignsItsConditionGenerationAndBody() {
+        server.script = _ -> reply(200, "", "ETag: \"new\"");
+        var write = new Write("apps/7 é", new ETag("old"), "hello".getBytes(UTF_8), OptionalLong.of(9));
+
+        PutResult result = client.call((s3, reply) -> s3.put(write, reply));
+
+        assertThat(result).isEqualTo(new PutResult.Applied(new ETag("new"), NOON));
+        var seen = server.requests.getFirst();
+        assertThat(seen.line()).isEqualTo("PUT /fleet/prod/apps/7%20%C3%A9 HTTP/1.1");
+        assertThat(seen.body()).isEqualTo("hello");
+        assertThat(seen.headers())
+                .containsEntry("If-Match", "\"old\"")
+                .containsEntry("x-amz-meta-generation", "9")
+                .containsEntry("User-Agent", "lamplighter/box/b1")
+                .containsEntry("X-Amz-Date", "20270105T121000Z")
+                .containsEntry(
+                        "x-amz-content-sha256", "2cf24dba5fb0a30e26e83b2ac5b9e29e1b161e5c1fa7425e73043362938b9824")
+                .doesNotContainKeys("Expect", "If-None-Match");
+        assertThat(seen.headers().get("Authorization"))
+                .contains("Credential=id/20270105/eu-west-1/s3/aws4_request", ";if-match;", ";x-amz-meta-generation");
+    }
+
+    @Test
+    void tagsCanGoWithoutQuotes() {
+        server.script = _ -> reply(304, "");
+        var bare = new Client(
+                new S3Config(Client.LOCATION, server.endpoint("http://127.0.0.1"), "r", Client.KEYS, null, true));
+
+        GetResult result = bare.call((s3, reply) -> s3.get("roster", new ETag("t"), reply));
+
+        assertThat(result).isEqualTo(new GetResult.Unchanged(NOON));
+        assertThat(server.requests.getFirst().headers()).containsEntry("If-None-Match", "t");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "503, SlowDown, THROTTLED",
+        "503, SlowDownWrite, THROTTLED",
+        "429, TooManyRequests, THROTTLED",
+        "503, ServiceUnavailable, UNAVAILABLE",
+        "500, InternalError, UNAVAILABLE",
+        "409, ConditionalRequestConflict, UNAVAILABLE",
+        "400, RequestTimeout, UNAVAILABLE",
+        "400, ExpiredToken, REJECTED",
+        "403, AccessDenied, REJECTED",
+        "501, NotImplemented, REJECTED"
+    })
+    void anErrorIsNoVerdictAndIsNotRetried(int status, String code, Kind kind) {
+        server.script = _ -> error(status, code);
+        assertFailure(client.create(), kind, status + " " + code + ": why");
+        assertThat(server.requests)
+                .singleElement()
+                .matches(seen -> "*".equals(seen.headers().get("If-None-Match")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"412, PreconditionFailed", "404, NoSuchKey", "404, NoSuchBucket"})
+    void aFailedConditionIsARefusal(int status, String code) {
+        server.script = _ -> error(status, code);
+        assertThat(client.create()).isEqualTo(new PutResult.Refused());
+    }
+
+    @Test
+    void onlyTheStoreCanSayThatAnObjectIsMissing() {
+        server.script = _ -> error(404, "NoSuchKey");
+        assertThat(client.get()).isEqualTo(new GetResult.Missing(NOON));
+        server.script = _ -> reply(404, "<html>no route</html>");
+        assertFailure(client.get(), Kind.REJECTED, "check --endpoint");
+    }
+
+    @Test
+    void theWrongRegionIsNamed() {
+        server.script = _ -> error(301, "PermanentRedirect", "x-amz-bucket-region: ap-south-1");
+        assertFailure(client.get(), Kind.REJECTED, "the bucket is in ap-south-1");
+    }
+
+    @Test
+    void aLostReplyIsUnknownAndTheWriteIsNotSentAgain() {
+        server.script = _ -> HANG_UP;
+        assertFailure(client.create(), Kind.UNAVAILABLE, "closed");
+        assertThat(server.requests).hasSize(1);
+    }
+
+    @Test
+    void halfAnObjectIsNoObject() {
+        server.script = _ -> reply(200, "whole", "ETag: \"t\"").replace("whole", "wh") + HANG_UP;
+        assertFailure(client.get(), Kind.UNAVAILABLE, "");
+    }
+
+    @Test
+    void aSuccessWithoutItsTagIsNoVerdict() {
+        server.script = _ -> reply(200, "");
+        assertFailure(client.create(), Kind.REJECTED, "no etag header");
+    }
+
+    @Test
+    void aHugeReplyIsRefusedBeforeItIsRead() {
+        server.script = _ -> "HTTP/1.1 200 OK\r\nContent-Length: " + (Connections.MAX_REPLY_BYTES + 1) + "\r\n\r\n";
+        assertFailure(client.get(), Kind.REJECTED, "32 MiB");
+    }
+
+    @Test
+    void aStalledCallTimesOutAndHoldsUpNoOther() {
+        server.script = request -> request.line().startsWith("GET") ? "" : reply(204, "");
+        var stalled = client.<GetResult>start((s3, reply) -> s3.get("roster", null, reply));
+
+        assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
+        assertThat(stalled).isNotDone();
+        assertFailure(stalled.join(), Kind.UNAVAILABLE, "no reply within");
+    }
+
+    @Test
+    void hundredsOfCallsAreInFlightAtOnceAndTheirConnectionsAreKept() {
+        for (int round = 0; round < 2; round++) {
+            var arrived = new CountDownLatch(300);
+            server.script = _ -> {
+                arrived.countDown();
+                arrived.await();
+                return reply(204, "");
+            };
+            var calls = Stream.generate(() -> client.<DeleteResult>start((s3, reply) -> s3.delete("k", reply)))
+                    .limit(300)
+                    .toList();
+            assertThat(calls).allMatch(call -> call.join() instanceof DeleteResult.Deleted);
+        }
+        assertThat(server.connections).hasSize(300);
+    }
+
+    @Test
+    void aConnectionThatTheStoreClosedIsNotUsedAgain() throws Exception {
+        server.script = _ -> reply(204, "") + HANG_UP;
+        client.delete();
+        while (!server.connections.getFirst().isClosed()) {
+            Thread.sleep(10);
+        }
+        Thread.sleep(500);
+        assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
+    }
+
+    @Test
+    void aStoreThatIsDownIsUnavailable() throws IOException {
+        server.close();
+        assertFailure(client.get(), Kind.UNAVAILABLE, "http://127.0.0.1:");
+    }
+
+    @Test
+    void anEmptyPageNeedNotBeTheLast() {
+        server.script = _ -> reply(
+                200,
+                "<ListBucketResult><IsTruncated>true</IsTruncated>"
+                        + "<NextContinuationToken>b/+=</NextContinuationToken></ListBucketResult>");
+
+        ListResult result = client.call((s3, reply) -> s3.list("beats/", "a/+=", reply));
+
+        assertThat(result).isEqualTo(new ListResult.Page(List.of(), "b/+=", NOON));
+        assertThat(server.requests.getFirst().line())
+                .startsWith("GET /fleet?")
+                .contains("list-type=2", "prefix=prod%2Fbeats%2F", "continuation-token=a%2F%2B%3D");
+    }
+
+    @Test
+    void aMissingBucketIsMadeInItsRegionAndAnExistingOneIsLeftAlone() {
+        server.script = request -> request.line().startsWith("GET") ? error(404, "NoSuchBucket") : reply(200, "");
+        assertThat(client.<Optional<Failure>>call(S3Bucket::createIfMissing)).isEmpty();
+        assertThat(server.requests.getLast().line()).startsWith("PUT /fleet ");
+        assertThat(server.requests.getLast().body()).contains("<LocationConstraint>eu-west-1<");
+
+        server.script = _ -> reply(200, "");
+        assertThat(client.<Optional<Failure>>call(S3Bucket::createIfMissing)).isEmpty();
+        assertThat(server.requests).hasSize(3);
+    }
+}
