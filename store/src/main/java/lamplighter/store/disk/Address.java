@@ -1,0 +1,4 @@
+package lamplighter.store.disk;
+
+/** Where an object lives. */
+public record Address(String bucket, String key) {}
