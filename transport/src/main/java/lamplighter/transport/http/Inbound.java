@@ -10,7 +10,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -59,7 +58,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.loop = loop;
         peer = (InetSocketAddress) channel.remoteAddress();
-        decoder = new RequestDecoder(decoding(loop.limits()));
+        decoder = new RequestDecoder(loop.limits());
         var encoder = new HttpResponseEncoder() {
             @Override
             protected boolean isContentAlwaysEmpty(HttpResponse reply) {
@@ -67,13 +66,6 @@ final class Inbound extends ChannelInboundHandlerAdapter {
             }
         };
         channel.pipeline().addLast(encoder, decoder, this);
-    }
-
-    static HttpDecoderConfig decoding(Limits limits) {
-        return new HttpDecoderConfig()
-                .setMaxInitialLineLength(limits.lineBytes())
-                .setMaxHeaderSize(limits.headerBytes())
-                .setMaxChunkSize(Upload.KEPT_BYTES);
     }
 
     @Override

@@ -1,12 +1,13 @@
 package lamplighter.transport.http;
 
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import java.time.Duration;
 
 /**
  * The bounds on one relay. Timeouts are checked once a second.
  *
  * @param connections incoming connections; more are refused as overloaded
- * @param headerBytes all the headers of one request or reply; the request line may take half as much again
+ * @param headerBytes all the headers of one request or reply; the request line may take half as many more
  * @param bodyBytes one request's body
  * @param head from a request's first byte to the end of its headers
  * @param idle an incoming connection between requests
@@ -44,7 +45,15 @@ public record Limits(
             Duration.ofHours(2),
             Duration.ofSeconds(1));
 
-    int lineBytes() {
-        return headerBytes / 2;
+    /** 256 for a client. A parsed header costs about 128 bytes of memory, however short it was. */
+    int headerCount() {
+        return headerBytes / 128;
+    }
+
+    HttpDecoderConfig decoding() {
+        return new HttpDecoderConfig()
+                .setMaxInitialLineLength(headerBytes / 2)
+                .setMaxHeaderSize(headerBytes)
+                .setMaxChunkSize(Upload.KEPT_BYTES);
     }
 }

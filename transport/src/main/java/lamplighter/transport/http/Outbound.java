@@ -24,7 +24,7 @@ final class Outbound extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.upstream = upstream;
         this.pool = pool;
-        var decoder = new HttpResponseDecoder(Inbound.decoding(limits)) {
+        var decoder = new HttpResponseDecoder(limits.decoding()) {
             @Override
             protected boolean isContentAlwaysEmpty(HttpMessage reply) {
                 return expectsNoBody || super.isContentAlwaysEmpty(reply);
