@@ -125,7 +125,7 @@ public final class CatalogFollower {
             return false;
         }
         damage = cause.getMessage();
-        context.report(Event.DAMAGE_FOUND, cause.getMessage() + "; run `lamplighter recover`");
+        context.report(Event.DAMAGE_FOUND, cause.getMessage() + "; run 'lamplighter recover'");
         return true;
     }
 

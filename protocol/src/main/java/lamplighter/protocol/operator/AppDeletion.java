@@ -1,0 +1,87 @@
+package lamplighter.protocol.operator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.ownership.Binding;
+
+/**
+ * Deletes an app: its hostnames, then its state, and only then the mark that guards its name.
+ *
+ * <p>Until the last step the rows are merely removed, so after an interruption nobody gets the old state without asking
+ * for it by name, and the deletion can be repeated.
+ */
+record AppDeletion(Context context, CatalogWriter writer, String app) {
+    private record Removal(List<Row> rows, int hostnames) {}
+
+    /** Completes with the number of hostnames that were taken from the app. */
+    CompletableFuture<Integer> run() {
+        return writer.edit(List.of(app), Progress.NONE, this::remove).thenCompose(removal -> {
+            List<Row> rows = removal.rows();
+            return rows.isEmpty()
+                    ? completedFuture(0)
+                    : Session.once(context, session -> purge(session, rows))
+                            .thenCompose(
+                                    _ -> writer.edit(List.of(app), Progress.NONE, draft -> finish(draft, removal)));
+        });
+    }
+
+    private Removal remove(Draft draft) {
+        List<Row> rows = draft.rowsOfApp(app);
+        if (rows.isEmpty()) {
+            throw new OperatorException(OperatorException.Kind.NOT_FOUND, "there is no app " + app);
+        }
+        List<Row> live = rows.stream().filter(Row::isLive).toList();
+        live.forEach(row -> draft.mark(row, Row.Status.REMOVED));
+        return new Removal(undeleted(draft.rowsOfApp(app)), live.size());
+    }
+
+    /**
+     * Reads the binding before checking the catalog, and writes on that version. So a deletion that was paused here
+     * cannot purge what a later app of the same name has committed.
+     */
+    private CompletableFuture<Void> purge(Session session, List<Row> rows) {
+        int slot = rows.getFirst().slot();
+        long version = rows.stream().mapToLong(Row::version).max().orElseThrow();
+        var order = new Binding.Order(0, version, new TreeMap<>(Map.of(app, version)));
+        var slots = new Slots(session, Progress.NONE);
+        return slots.read(slot)
+                .thenCompose(stored -> session.catalog(IntStream.of(PageRef.ofName(app)))
+                        .thenCompose(catalog -> {
+                            if (!Set.copyOf(undeleted(catalog.ofApp(app))).equals(Set.copyOf(rows))) {
+                                return Futures.done(); // The last step tells a rival deletion from a new hostname.
+                            }
+                            return slots.tryOrder(stored, order)
+                                    .thenCompose(landed -> landed
+                                            ? slots.touch(List.of(slot))
+                                                    .thenCompose(
+                                                            _ -> slots.awaitOwners(new TreeMap<>(Map.of(slot, order))))
+                                            : purge(session, rows));
+                        }));
+    }
+
+    private int finish(Draft draft, Removal removal) {
+        List<Row> rows = undeleted(draft.rowsOfApp(app));
+        if (!rows.isEmpty() && !Set.copyOf(rows).equals(Set.copyOf(removal.rows()))) {
+            throw new OperatorException(
+                    OperatorException.Kind.CONFLICT,
+                    "app %s was given a hostname while it was being deleted; see 'lamplighter apps show %s'"
+                            .formatted(app, app));
+        }
+        rows.forEach(row -> draft.mark(row, Row.Status.DELETED));
+        return removal.hostnames();
+    }
+
+    private static List<Row> undeleted(List<Row> rows) {
+        return rows.stream().filter(row -> row.status() != Row.Status.DELETED).toList();
+    }
+}

@@ -1,0 +1,53 @@
+package lamplighter.protocol.operator;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/** What operators do to beats: read them, bar them, and seal them once their leases have run out. */
+record Beats(Session session) {
+    /** @param age by the store's clock, when it was read */
+    record Stored(Beat beat, StoreTime modified, Duration age) {
+        boolean isRunning() {
+            return beat.verdict() == null && age.compareTo(beat.lease()) <= 0;
+        }
+    }
+
+    /** Empty if it is missing or corrupt. */
+    CompletableFuture<Optional<Stored>> read(String box) {
+        return Futures.object(session.context(), Beat.key(box))
+                .thenApply(stored -> stored.flatMap(found -> Beat.decode(found.body())
+                        .map(beat -> new Stored(
+                                beat,
+                                found.modified(),
+                                Spans.max(Duration.ZERO, found.now().since(found.modified()))))));
+    }
+
+    /**
+     * Replaces the box's beat with what the function makes of it, until that lands or is no longer wanted. The function
+     * is given nothing if the beat is corrupt, and is not called if there is none.
+     */
+    CompletableFuture<Void> amend(String box, Function<Optional<Beat>, Optional<Beat>> change) {
+        return Futures.object(session.context(), Beat.key(box)).thenCompose(found -> amend(found.orElse(null), change));
+    }
+
+    private CompletableFuture<Void> amend(
+            GetResult.@Nullable Found found, Function<Optional<Beat>, Optional<Beat>> change) {
+        Beat wanted =
+                found == null ? null : change.apply(Beat.decode(found.body())).orElse(null);
+        if (found == null || wanted == null) {
+            return Futures.done();
+        }
+        return Futures.write(session.context(), wanted.replacing(found.tag()))
+                .thenCompose(outcome ->
+                        outcome instanceof Pursuit.Lost lost ? amend(lost.current(), change) : Futures.done());
+    }
+}

@@ -1,0 +1,200 @@
+package lamplighter.protocol.operator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.Catalog;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.Revision;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits edits to the catalog. Those that arrive while a commit is under way share the next one, so one process
+ * sustains many changes a second on a key that takes few writes.
+ *
+ * <p>A commit prepares what its rows rely on (slots, their floors, folded pages), and then writes the head on the
+ * version that it read. If another writer came first, the edits run again on the new version. Whatever an interrupted
+ * commit leaves behind is unused, and harmless.
+ */
+final class CatalogWriter {
+    /** Edits beyond this many are refused until the queue has drained. */
+    private static final int MAX_WAITING = 10_000;
+
+    /** An attempt with more pages than this is too dear to lose twice. */
+    private static final int CHEAP_PAGES = 16;
+
+    private static final Duration LONGEST_RESERVATION = Duration.ofSeconds(60);
+    private static final Duration RESERVED_POLL = Duration.ofMillis(200);
+
+    private final Context outer;
+    private final PageSweeper sweeper;
+    private Session session;
+    private List<Job<?>> waiting = new ArrayList<>();
+    private boolean committing;
+
+    private static final class Job<T> {
+        final Collection<String> names;
+        final Progress progress;
+        final Function<Draft, T> edit;
+        final CompletableFuture<T> result = new CompletableFuture<>();
+        Runnable answer = () -> {};
+
+        Job(Collection<String> names, Progress progress, Function<Draft, T> edit) {
+            this.names = names;
+            this.progress = progress;
+            this.edit = edit;
+        }
+
+        void apply(Draft draft) {
+            try {
+                T value = edit.apply(draft);
+                answer = () -> result.complete(value);
+            } catch (OperatorException refusal) {
+                answer = () -> result.completeExceptionally(refusal);
+            }
+        }
+    }
+
+    private record Batch(List<Job<?>> jobs, Set<String> names, Progress progress) {}
+
+    CatalogWriter(Context context) {
+        outer = context;
+        sweeper = new PageSweeper(context);
+        session = new Session(context);
+    }
+
+    /**
+     * Completes with the edit's result once its changes are committed.
+     *
+     * @param names the hostnames and apps that the edit looks at
+     * @param edit may run several times; to refuse, it throws an {@link OperatorException} before changing anything
+     */
+    <T> CompletableFuture<T> edit(Collection<String> names, Progress progress, Function<Draft, T> edit) {
+        if (waiting.size() >= MAX_WAITING) {
+            return CompletableFuture.failedFuture(new OperatorException(
+                    OperatorException.Kind.UNAVAILABLE, "too many changes are waiting for the bucket; try again"));
+        }
+        var job = new Job<>(names, progress, edit);
+        waiting.add(job);
+        commitWaiting();
+        return job.result;
+    }
+
+    /** Completes once the pages that commits so far have replaced are deleted, or given up on. */
+    CompletableFuture<Void> tidied() {
+        return sweeper.idle();
+    }
+
+    private void commitWaiting() {
+        if (committing || waiting.isEmpty()) {
+            return;
+        }
+        committing = true;
+        List<Job<?>> jobs = waiting;
+        waiting = new ArrayList<>();
+        var names = new HashSet<String>();
+        jobs.forEach(job -> names.addAll(job.names));
+        var batch = new Batch(
+                jobs, names, (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
+        if (session.isOver()) {
+            session = new Session(outer);
+        }
+        var _ = session.run(_ -> attempt(batch, 0, "", null)).whenComplete((_, failure) -> {
+            for (Job<?> job : jobs) {
+                if (failure == null) {
+                    job.answer.run();
+                } else {
+                    job.result.completeExceptionally(failure);
+                }
+            }
+            committing = false;
+            commitWaiting();
+        });
+    }
+
+    /** @param reservation the write that reserved the head for this batch, if any */
+    private CompletableFuture<Void> attempt(Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
+        return session.catalog(IntStream.empty())
+                .thenCompose(catalog -> unreserved(catalog, reservation, outer.now()))
+                .thenCompose(catalog -> session.catalogs().pages(catalog, Draft.pagesOf(batch.names()), earlier))
+                .thenCompose(base -> {
+                    var draft = new Draft(base, batch.names());
+                    batch.jobs().forEach(job -> job.apply(draft));
+                    List<Row> changed = draft.changed();
+                    if (changed.isEmpty() && draft.totals().equals(Revision.Totals.of(base.head()))) {
+                        return Futures.done();
+                    }
+                    var revision = new Revision(base.head(), changed, draft.totals(), outer.uniqueId());
+                    return prepareSlots(changed, batch.progress())
+                            .thenCompose(_ -> commit(batch, losses, base, revision));
+                });
+    }
+
+    private CompletableFuture<Void> commit(Batch batch, int losses, Catalog base, Revision revision) {
+        LocalTick began = outer.now();
+        return new Commit(session, batch.progress()).write(base, revision).thenCompose(landed -> {
+            if (!revision.folded().isEmpty()) {
+                var _ = sweeper.sweepSoon();
+            }
+            if (landed) {
+                return Futures.done();
+            }
+            if (losses == 0 && revision.folded().size() <= CHEAP_PAGES) {
+                return attempt(batch, 1, "", base);
+            }
+            Duration needed = Spans.times(outer.now().since(began), 3)
+                    .plusSeconds(1 + batch.names().size() / 100_000);
+            return reserve(Spans.min(needed, LONGEST_RESERVATION))
+                    .thenCompose(reservation -> attempt(batch, losses + 1, reservation, base));
+        });
+    }
+
+    private CompletableFuture<Void> prepareSlots(List<Row> changed, Progress progress) {
+        int count = 0;
+        var floors = new TreeMap<Integer, Long>();
+        for (Row row : changed) {
+            count = Math.max(count, row.slot() + 1);
+            if (row.isLive() && row.floor() > 0) {
+                floors.merge(row.slot(), row.floor(), Math::max);
+            }
+        }
+        var slots = new Slots(session, progress);
+        return slots.open(count).thenCompose(_ -> slots.raise(floors));
+    }
+
+    /** Waits while another writer's reservation stands. One that outlives its time was left by a writer that died. */
+    private CompletableFuture<Catalog> unreserved(Catalog catalog, String ours, LocalTick seen) {
+        CatalogHead head = catalog.head();
+        Duration reserved = Spans.min(Duration.ofMillis(head.reservedMillis()), LONGEST_RESERVATION);
+        if (head.writes().getLast().equals(ours) || outer.elapsed(seen, reserved)) {
+            return completedFuture(catalog);
+        }
+        return Futures.sleep(session.context(), outer.jitter(RESERVED_POLL))
+                .thenCompose(_ -> session.catalogs().head())
+                .thenCompose(next -> unreserved(next, ours, next.tag().equals(catalog.tag()) ? seen : outer.now()));
+    }
+
+    private CompletableFuture<String> reserve(Duration time) {
+        String write = outer.uniqueId();
+        return session.catalogs()
+                .head()
+                .thenCompose(catalog -> unreserved(catalog, "", outer.now()))
+                .thenCompose(catalog -> new Commit(session, Progress.NONE)
+                        .writeHead(catalog.tag(), catalog.head().reserving(time.toMillis(), write)))
+                .thenCompose(landed -> landed ? completedFuture(write) : reserve(time));
+    }
+}

@@ -1,0 +1,55 @@
+package lamplighter.protocol.operator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Fanout;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.catalog.Catalog;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Revision;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one revision of the catalog: its pages first, and then the head that makes them count. */
+record Commit(Session session, Progress progress) {
+    private static final int PAGES_AT_ONCE = 32;
+
+    /** Whether the revision surely landed. */
+    CompletableFuture<Boolean> write(Catalog base, Revision revision) {
+        return session.catalogs()
+                .pages(base, revision.folded().stream().mapToInt(PageRef::number), null)
+                .thenCompose(loaded -> loaded.tag().equals(base.tag())
+                        ? writePages(loaded, revision).thenCompose(_ -> writeHead(base.tag(), revision.head()))
+                        : completedFuture(false));
+    }
+
+    CompletableFuture<Void> writePages(Catalog base, Revision revision) {
+        List<PageRef> pages = revision.folded();
+        int[] done = {0};
+        return Fanout.each(
+                pages,
+                PAGES_AT_ONCE,
+                page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base)))
+                        .thenRun(() -> progress.update("Writing the catalog", ++done[0], pages.size())));
+    }
+
+    CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {
+        return Futures.write(session.context(), new Write(CatalogHead.KEY, replaces, Json.encode(head)))
+                .thenApply(outcome -> switch (outcome) {
+                    case Pursuit.Landed _ -> true;
+                    case Pursuit.Lost lost ->
+                        Optional.ofNullable(lost.current())
+                                .flatMap(current -> Json.decode(current.body(), CatalogHead.class))
+                                .filter(later ->
+                                        later.writes().contains(head.writes().getLast()))
+                                .isPresent();
+                });
+    }
+}

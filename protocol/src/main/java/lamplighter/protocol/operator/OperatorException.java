@@ -1,0 +1,49 @@
+package lamplighter.protocol.operator;
+
+import java.util.List;
+
+/** Why an operator's action was not done. The message says what happened and what to try. */
+public final class OperatorException extends RuntimeException {
+    public enum Kind {
+        /** No such hostname, app or box. Nothing changed. */
+        NOT_FOUND,
+        /** The request contradicts what is stored. Nothing changed. */
+        CONFLICT,
+        /** The bucket is damaged, holds no cluster, or has a newer format. */
+        UNUSABLE,
+        /** The bucket or the fleet did not answer in time. Part of the work may be done; repeating it is safe. */
+        UNAVAILABLE
+    }
+
+    /** What stands in the way of one hostname. */
+    public record Problem(String hostname, String message) {}
+
+    private final Kind kind;
+    private final List<Problem> problems;
+
+    OperatorException(Kind kind, String message) {
+        super(message);
+        this.kind = kind;
+        this.problems = List.of();
+    }
+
+    OperatorException(Kind kind, List<Problem> problems) {
+        super(problems.getFirst().message()
+                + (problems.size() == 1 ? "" : " (and " + (problems.size() - 1) + " more)"));
+        this.kind = kind;
+        this.problems = List.copyOf(problems);
+    }
+
+    static OperatorException damage(String what) {
+        return new OperatorException(Kind.UNUSABLE, what + "; run 'lamplighter recover'");
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    /** Empty unless particular hostnames are at fault. */
+    public List<Problem> problems() {
+        return problems;
+    }
+}

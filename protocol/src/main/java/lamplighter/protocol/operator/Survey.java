@@ -1,0 +1,164 @@
+package lamplighter.protocol.operator;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out who serves each slot, from the roster and the beats.
+ *
+ * <p>A beat carries a digest of the slots that its box holds. Where that matches the slots of which the box is the
+ * heir, the beat settles all of them. Only the remaining slots are <em>doubtful</em>, and have their bindings read: in
+ * a quiet fleet, none.
+ */
+final class Survey {
+    private final Session session;
+    private final Roster roster;
+    private final Progress progress;
+    private final SortedMap<String, Beats.Stored> beats = new TreeMap<>();
+    private final Map<Integer, Standing> byMatchingHeir = new HashMap<>();
+    private final SortedMap<Integer, Standing> byBinding = new TreeMap<>();
+    private final Deque<Integer> doubtful = new ArrayDeque<>();
+    private int moving;
+
+    private Survey(Session session, Roster roster, Progress progress) {
+        this.session = session;
+        this.roster = roster;
+        this.progress = progress;
+    }
+
+    /** Reads the beats of the members of the roster last read, and of any box that waits to join. */
+    static CompletableFuture<Survey> begin(Session session, Progress progress) {
+        var survey = new Survey(session, session.rosters().roster(), progress);
+        return Futures.list(session.context(), Beat.PREFIX)
+                .thenCompose(survey::readBeats)
+                .thenApply(_ -> survey.compare());
+    }
+
+    /** Reads the bindings of up to that many doubtful slots. */
+    CompletableFuture<Void> resolve(int most) {
+        var some = new ArrayList<Integer>();
+        while (some.size() < most && !doubtful.isEmpty()) {
+            some.add(doubtful.remove());
+        }
+        if (some.isEmpty()) {
+            return Futures.done();
+        }
+        var slots = new Slots(session, Progress.NONE);
+        var bindings = new TreeMap<Integer, Optional<Slots.Stored>>();
+        return session.paced(
+                        some,
+                        "Reading bindings",
+                        progress,
+                        slot -> slots.find(slot).thenAccept(found -> bindings.put(slot, found)))
+                .thenCompose(_ -> session.rosterEvenIfHalted())
+                .thenAccept(newer -> bindings.forEach((slot, found) -> judge(slot, found, newer)));
+    }
+
+    /** Null while the slot is doubtful. */
+    @Nullable
+    Standing standing(int slot) {
+        if (roster.halt() != null) {
+            return Standing.dark("the fleet is halted: " + roster.halt(), null);
+        }
+        if (roster.members().isEmpty()) {
+            return Standing.dark("no box is running", null);
+        }
+        if (slot >= roster.slots()) {
+            return Standing.dark("it has only just been added", null);
+        }
+        Standing read = byBinding.get(slot);
+        return read != null ? read : byMatchingHeir.get(roster.heirs()[slot]);
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    int doubtful() {
+        return doubtful.size();
+    }
+
+    /** Slots that were found not to be with their heirs. */
+    int moving() {
+        return moving;
+    }
+
+    List<BoxReport> boxes() {
+        var names = new TreeSet<>(beats.keySet());
+        var members = new HashMap<String, Member>();
+        roster.members().forEach(member -> members.put(member.box(), member));
+        names.addAll(members.keySet());
+        names.addAll(roster.drained());
+        return names.stream()
+                .map(name -> BoxReport.of(
+                        name,
+                        members.get(name),
+                        beats.get(name),
+                        roster.drained().contains(name)))
+                .toList();
+    }
+
+    private CompletableFuture<Void> readBeats(ListResult.Page listing) {
+        var names = new TreeSet<String>();
+        roster.members().forEach(member -> names.add(member.box()));
+        listing.entries().stream()
+                .filter(entry -> Beat.signalOfSize(entry.size()) != BoxState.SEALED.ordinal())
+                .forEach(entry -> names.add(entry.key().substring(Beat.PREFIX.length())));
+        return session.paced(
+                names,
+                "Reading beats",
+                progress,
+                box -> new Beats(session)
+                        .read(box)
+                        .thenAccept(stored -> stored.ifPresent(beat -> beats.put(box, beat))));
+    }
+
+    private Survey compare() {
+        var due = new HashMap<Integer, Long>();
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            due.merge(roster.heirs()[slot], Beat.Load.digestOf(slot), Long::sum);
+        }
+        for (Member member : roster.members()) {
+            Beats.Stored stored = beats.get(member.box());
+            if (stored != null && stored.beat().load().digest() == due.getOrDefault(member.number(), 0L)) {
+                byMatchingHeir.put(member.number(), Standing.ownedBy(member, stored));
+            }
+        }
+        IntStream.range(0, roster.slots())
+                .filter(slot -> standing(slot) == null)
+                .forEach(doubtful::add);
+        return this;
+    }
+
+    private void judge(int slot, Optional<Slots.Stored> found, Roster newer) {
+        Standing standing = found.map(stored -> Standing.of(
+                        stored.binding(),
+                        newer,
+                        // One admitted since the beats were read has just beaten.
+                        member -> member.admitted() > roster.epoch()
+                                ? new Standing(member, "", null)
+                                : Standing.ownedBy(member, beats.get(member.box()))))
+                .orElseGet(() -> Standing.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
+        byBinding.put(slot, standing);
+        if (standing.server() == null || standing.server().number() != newer.heirs()[slot]) {
+            moving++;
+        }
+    }
+}
