@@ -115,6 +115,7 @@ final class Survey {
                 .toList();
     }
 
+    @SuppressWarnings("EnumOrdinal") // A beat's signal is its state's ordinal.
     private CompletableFuture<Void> readBeats(ListResult.Page listing) {
         var names = new TreeSet<String>();
         roster.members().forEach(member -> names.add(member.box()));
