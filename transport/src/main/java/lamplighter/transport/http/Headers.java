@@ -21,7 +21,6 @@ import java.util.function.Predicate;
 
 /** Which headers stop at this hop. */
 public final class Headers {
-    private static final AsciiString OURS = AsciiString.cached("lamplighter");
     private static final List<AsciiString> HOP_BY_HOP = List.of(
             CONNECTION,
             KEEP_ALIVE,
@@ -52,13 +51,22 @@ public final class Headers {
         }
     }
 
-    /** Removes Lamplighter-*, and Lamplighter_*, which CGI-style servers take for the same thing. */
     static void dropOurs(HttpHeaders headers) {
-        dropIf(
-                headers,
-                name -> name.length() > OURS.length()
-                        && OURS.regionMatches(true, 0, name, 0, OURS.length())
-                        && (name.charAt(OURS.length()) == '-' || name.charAt(OURS.length()) == '_'));
+        dropIf(headers, name -> startsWith(name, "lamplighter-"));
+    }
+
+    /** Ignores the name's case, and takes its '_' for '-', as CGI-style servers do. The prefix is in lower case. */
+    public static boolean startsWith(CharSequence name, String prefix) {
+        if (name.length() < prefix.length()) {
+            return false;
+        }
+        for (int i = 0; i < prefix.length(); i++) {
+            char c = name.charAt(i);
+            if ((c == '_' ? '-' : AsciiString.toLowerCase(c)) != prefix.charAt(i)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Removes each header whose name passes the test. */

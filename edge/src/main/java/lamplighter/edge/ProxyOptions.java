@@ -1,0 +1,134 @@
+package lamplighter.edge;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import lamplighter.edge.proxy.TrustedProxies;
+import lamplighter.edge.proxy.WaitingRoom;
+import lamplighter.node.Durations;
+import lamplighter.node.Parsing;
+import lamplighter.transport.http.Limits;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that shape the edge's traffic, and the bounds that have none. */
+final class ProxyOptions {
+    /** What one connection can pin outside the heap, whose limit is the heap's. */
+    private static final int BYTES_PER_CONNECTION = 256 * 1024;
+
+    private static final int MOST_CONNECTIONS = 100_000;
+    private static final int MOST_HELD = 20_000;
+    private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
+    /** Longer than Caddy, nginx and the cloud balancers keep theirs, so that they are the ones to close. */
+    private static final Duration CLIENT_IDLE = Duration.ofSeconds(150);
+
+    private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration QUIET_TIMEOUT = Duration.ofHours(1);
+    private static final Duration BOX_IDLE = Duration.ofMinutes(1);
+
+    @Option(
+            names = "--trusted-proxies",
+            paramLabel = "CIDR,...",
+            converter = Networks.class,
+            description = "Peers whose X-Forwarded-* headers are kept, such as a TLS terminator.")
+    private TrustedProxies trusted = TrustedProxies.NONE;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "Threads that carry requests (default: one for each core, up to 16).")
+    private int threads = Math.min(16, Runtime.getRuntime().availableProcessors());
+
+    @Option(
+            names = "--max-connections",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "Client connections (default: what memory and open files allow, up to 100000).")
+    private @Nullable Integer connections;
+
+    @Option(
+            names = "--max-held",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "Requests that may wait for a route (default: half the connections, up to 20000).")
+    private @Nullable Integer held;
+
+    @Option(
+            names = "--max-body-mib",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "The largest request body, in MiB (default: 10240).")
+    private int bodyMebibytes = 10 * 1024;
+
+    @Option(
+            names = "--hold-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "How long a request may wait through a handover or a bucket outage (default: 25s).")
+    private Duration holdTimeout = Duration.ofSeconds(25);
+
+    @Option(
+            names = "--reply-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "How long an app may take to wake and begin its reply (default: 60s).")
+    private Duration replyTimeout = Duration.ofMinutes(1);
+
+    TrustedProxies trusted() {
+        return trusted;
+    }
+
+    int threads() {
+        return threads;
+    }
+
+    Limits limits() {
+        return new Limits(
+                connections(),
+                Limits.CLIENT_HEADER_BYTES,
+                (long) bodyMebibytes << 20,
+                HEAD_TIMEOUT,
+                CLIENT_IDLE,
+                STALL_TIMEOUT,
+                replyTimeout,
+                QUIET_TIMEOUT,
+                BOX_IDLE);
+    }
+
+    /** By default half the connections stay free for hostnames that need not wait. */
+    WaitingRoom waitingRoom() {
+        return new WaitingRoom(held != null ? held : Math.clamp(connections() / 2, 1, MOST_HELD), holdTimeout);
+    }
+
+    /** A request takes two descriptors, and a third of them all is left for links, idle connections and the bucket. */
+    private int connections() {
+        if (connections != null) {
+            return connections;
+        }
+        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        return Math.clamp(
+                Math.min(descriptors / 3, Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION),
+                1,
+                MOST_CONNECTIONS);
+    }
+
+    static final class Networks extends Parsing<TrustedProxies> {
+        Networks() {
+            super(TrustedProxies::parse);
+        }
+    }
+
+    static final class Count extends Parsing<Integer> {
+        Count() {
+            super(text -> {
+                if (!text.matches("[1-9][0-9]{0,8}")) {
+                    throw new IllegalArgumentException("'" + text + "' is not a whole number of at least 1");
+                }
+                return Integer.valueOf(text);
+            });
+        }
+    }
+}

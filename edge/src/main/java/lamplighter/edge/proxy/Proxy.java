@@ -1,0 +1,68 @@
+package lamplighter.edge.proxy;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.roster.Member;
+import lamplighter.transport.http.Answers;
+import lamplighter.transport.http.Exchange;
+import lamplighter.transport.http.Handler;
+import lamplighter.transport.http.Upstream;
+
+/** Takes each request from the edge's relay, finds its hostname, and starts its {@link Passage}. */
+public final class Proxy implements Handler {
+    private final Routes routes;
+    private final TrustedProxies trusted;
+    private final WaitingRoom room;
+    private final ProxyMetrics metrics;
+
+    public Proxy(Routes routes, TrustedProxies trusted, WaitingRoom room, PrometheusRegistry registry) {
+        this.routes = routes;
+        this.trusted = trusted;
+        this.room = room;
+        metrics = new ProxyMetrics(registry, room);
+    }
+
+    /** Each incarnation is an upstream of its own. */
+    public static Upstream upstream(Member member) {
+        return new Upstream(
+                member.incarnation(),
+                member.profile().address(),
+                member.profile().key());
+    }
+
+    @Override
+    public void handle(Exchange exchange) {
+        metrics.received();
+        HttpHeaders headers = exchange.request().headers();
+        String host = headers.get(HttpHeaderNames.HOST);
+        String hostname = HostHeader.hostname(host);
+        if (hostname != null) {
+            trusted.describeClient(headers, exchange.peer(), host);
+            var passage = new Passage(exchange, hostname, routes, room, metrics);
+            exchange.observe(passage);
+            passage.route();
+        } else if (HostHeader.isAddress(host)) {
+            exchange.refuse(
+                    NOT_FOUND, Refusal.UNKNOWN_HOSTNAME.text(), "Requests are routed by Host: name an app's hostname.");
+        } else {
+            exchange.refuse(
+                    BAD_REQUEST, Answers.BAD_REQUEST, "Host must be an ASCII hostname, with or without a port.");
+        }
+    }
+
+    @Override
+    public void refused(String reason) {
+        metrics.refused(reason);
+    }
+
+    @Override
+    public void failed(HttpResponseStatus status) {
+        metrics.failed(status.code());
+    }
+}

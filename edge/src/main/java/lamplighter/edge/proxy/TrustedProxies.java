@@ -1,0 +1,86 @@
+package lamplighter.edge.proxy;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.ipfilter.IpFilterRuleType;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
+import io.netty.util.AsciiString;
+import io.netty.util.NetUtil;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.transport.http.Headers;
+
+/** Writes {@code X-Forwarded-*}. Only a trusted proxy's own account of the client is kept; anyone else's is dropped. */
+public final class TrustedProxies {
+    public static final TrustedProxies NONE = new TrustedProxies(List.of());
+
+    private static final AsciiString FOR = AsciiString.cached("X-Forwarded-For");
+    private static final AsciiString HOST = AsciiString.cached("X-Forwarded-Host");
+    private static final AsciiString PROTO = AsciiString.cached("X-Forwarded-Proto");
+    private static final AsciiString HTTP = AsciiString.cached("http");
+
+    private final List<IpSubnetFilterRule> networks;
+
+    private TrustedProxies(List<IpSubnetFilterRule> networks) {
+        this.networks = networks;
+    }
+
+    /** Reads {@code CIDR,...}. A bare address stands for itself. */
+    public static TrustedProxies parse(String text) {
+        List<IpSubnetFilterRule> networks = new ArrayList<>();
+        for (String each : text.isBlank() ? new String[0] : text.split(",", -1)) {
+            networks.add(network(each.strip()));
+        }
+        return new TrustedProxies(List.copyOf(networks));
+    }
+
+    private static IpSubnetFilterRule network(String text) {
+        String[] parts = text.split("/", 2);
+        try {
+            InetAddress address = InetAddress.ofLiteral(parts[0]);
+            if (address instanceof Inet4Address && !NetUtil.isValidIpV4Address(parts[0])) {
+                throw new IllegalArgumentException("a shortened address");
+            }
+            int bits = parts.length == 2 ? Integer.parseInt(parts[1]) : 8 * address.getAddress().length;
+            return new IpSubnetFilterRule(address, bits, IpFilterRuleType.ACCEPT);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("'" + text + "' is not a network, such as 10.0.0.0/8 or fd00::/8", e);
+        }
+    }
+
+    void describeClient(HttpHeaders headers, InetSocketAddress peer, String host) {
+        String address = NetUtil.toAddressString(peer.getAddress());
+        if (!trusts(peer)) {
+            Headers.dropIf(headers, TrustedProxies::describesClient);
+            headers.add(FOR, address).add(HOST, host).add(PROTO, HTTP);
+            return;
+        }
+        Headers.dropIf(headers, name -> describesClient(name) && name.toString().contains("_"));
+        List<String> chain = new ArrayList<>(headers.getAll(FOR));
+        chain.add(address);
+        headers.set(FOR, String.join(", ", chain));
+        if (!headers.contains(HOST)) {
+            headers.add(HOST, host);
+        }
+        if (!headers.contains(PROTO)) {
+            headers.add(PROTO, HTTP);
+        }
+    }
+
+    private boolean trusts(InetSocketAddress peer) {
+        for (IpSubnetFilterRule network : networks) {
+            if (network.matches(peer)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean describesClient(CharSequence name) {
+        return Headers.startsWith(name, "x-forwarded-")
+                || Headers.startsWith(name, "x-real-ip")
+                || AsciiString.contentEqualsIgnoreCase(name, "forwarded");
+    }
+}

@@ -1,0 +1,220 @@
+package lamplighter.edge.proxy;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProxySelector;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import lamplighter.node.HostPort;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.routing.Decision;
+import lamplighter.transport.BoxPort;
+import lamplighter.transport.EventLoops;
+import lamplighter.transport.http.Exchange;
+import lamplighter.transport.http.Handler;
+import lamplighter.transport.http.Limits;
+import lamplighter.transport.http.Relay;
+import lamplighter.transport.tls.Identity;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The proxy between a real client and real TLS boxes, with the router's decisions scripted. */
+class ProxyTest implements Routes {
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    private static final Identity KEY = Identity.generate();
+
+    private final EventLoopGroup group = EventLoops.create("test", 2);
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
+    private final List<Refusal> reported = new CopyOnWriteArrayList<>();
+    private final List<String> served = new CopyOnWriteArrayList<>();
+    private volatile Decision decision = new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
+    private volatile Decision afterRefusal;
+    private WaitingRoom room;
+    private InetSocketAddress edge;
+    private HttpClient client;
+
+    @Override
+    public Decision route(String hostname) {
+        assertThat(hostname).isEqualTo("shop.example");
+        return decision;
+    }
+
+    @Override
+    public void await(String hostname, Runnable retry) {
+        waiters.add(retry);
+    }
+
+    @Override
+    public void refusedBy(Decision.Forward route, Refusal refusal) {
+        reported.add(refusal);
+        decision = afterRefusal == null ? decision : afterRefusal;
+    }
+
+    @AfterEach
+    void stop() {
+        client.shutdownNow();
+        group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+    }
+
+    private void start(int seats, Duration patience) throws IOException {
+        room = new WaitingRoom(seats, patience);
+        edge = Relay.toBoxes(group, Limits.BOX, KEY, new Proxy(this, TrustedProxies.NONE, room, metrics))
+                .listen(ANY_PORT);
+        client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(ProxySelector.of(edge))
+                .build();
+    }
+
+    private void start() throws IOException {
+        start(10, Duration.ofMinutes(1));
+    }
+
+    private Decision.Forward box(String name, long generation, Handler handler) throws IOException {
+        Relay relay = Relay.toApps(group, Limits.BOX, handler);
+        var port = new BoxPort(KEY, relay, Runnable::run, (_, verdict) -> verdict.accept(true), _ -> null);
+        return routeTo(name, generation, HostPort.of(port.listen(ANY_PORT)).toString());
+    }
+
+    private static Decision.Forward routeTo(String name, long generation, String address) {
+        var profile = new Profile(name, "p", address, KEY.fingerprint(), 1, "v");
+        return new Decision.Forward(
+                "shop.example", "shop", 3, new Member(1, name, 1, profile, BoxState.SERVING), generation, 9);
+    }
+
+    private void serve(Exchange exchange) {
+        served.add(exchange.envelope().app() + "@" + exchange.envelope().generation());
+        exchange.respond(new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.OK, Unpooled.copiedBuffer("served", UTF_8)));
+    }
+
+    private CompletableFuture<HttpResponse<String>> post() {
+        return client.sendAsync(
+                        HttpRequest.newBuilder(URI.create("http://SHOP.example.:8080/"))
+                                .POST(HttpRequest.BodyPublishers.ofString("once"))
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString())
+                .orTimeout(30, SECONDS);
+    }
+
+    private static void assertRefused(HttpResponse<String> reply, int status, String reason) {
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(reply.headers().firstValue("Lamplighter-Refused")).contains(reason);
+        assertThat(reply.headers().firstValue("Retry-After").isPresent()).isEqualTo(status == 503);
+    }
+
+    @Test
+    void unknownAndOrphanedHostnamesAreRefusedAtOnceAndCounted() throws IOException {
+        start();
+        assertRefused(post().join(), 404, "unknown-hostname");
+        decision = new Decision.Refuse(Refusal.NO_OWNER);
+        assertRefused(post().join(), 503, "no-owner");
+        assertThat(waiters).isEmpty();
+        var refusals = (CounterSnapshot) metrics.scrape(name -> name.startsWith("lamplighter_edge_refusals"))
+                .get(0);
+        assertThat(refusals.getDataPoints())
+                .filteredOn(point -> point.getValue() == 1)
+                .map(point -> point.getLabels().get("reason"))
+                .containsExactlyInAnyOrder("unknown-hostname", "no-owner");
+    }
+
+    @Test
+    void aPostRefusedInAHandoverWaitsAndRunsOnceAtTheHeir() throws Exception {
+        start();
+        decision = box("old", 1, exchange -> exchange.refuse(SERVICE_UNAVAILABLE, "moving", "Leaving."));
+        afterRefusal = new Decision.Hold(Refusal.MOVING);
+        var reply = post();
+        Runnable wake = waiters.poll(30, SECONDS);
+        assertThat(room.seated()).isOne();
+        decision = box("heir", 2, this::serve);
+        wake.run();
+        assertThat(reply.join().body()).isEqualTo("served");
+        assertThat(served).containsExactly("shop@2");
+        assertThat(reported).containsExactly(Refusal.MOVING);
+        assertThat(room.seated()).isZero();
+    }
+
+    @Test
+    void aBoxThatKeepsRefusingIsAskedAtAFallingRateUntilTheDeadline() throws IOException {
+        start(10, Duration.ofSeconds(1));
+        var asked = new AtomicInteger();
+        decision = box("b", 1, exchange -> {
+            asked.incrementAndGet();
+            exchange.refuse(SERVICE_UNAVAILABLE, "lease-lapsed", "Lapsed.");
+        });
+        assertRefused(post().join(), 503, "lease-lapsed");
+        assertThat(asked.get()).isBetween(2, 12);
+    }
+
+    @Test
+    void aBoxsOwnReasonGoesStraightToTheClient() throws IOException {
+        start();
+        decision = box("b", 1, exchange -> exchange.refuse(SERVICE_UNAVAILABLE, "wake-failed", "It crashed."));
+        assertRefused(post().join(), 503, "wake-failed");
+        assertThat(reported).isEmpty();
+    }
+
+    @Test
+    void aBoxThatTakesNoConnectionIsARefusal() throws IOException {
+        start();
+        try (var unused = new Socket()) {
+            unused.bind(ANY_PORT);
+            decision = routeTo("gone", 1, "127.0.0.1:" + unused.getLocalPort());
+            assertRefused(post().join(), 503, "unreachable");
+        }
+    }
+
+    @Test
+    void heldRequestsAreBoundedInTime() throws IOException {
+        start(1, Duration.ofMillis(300));
+        decision = new Decision.Hold(Refusal.BUCKET_AWAY);
+        assertRefused(post().join(), 503, "bucket-away");
+        assertThat(waiters).hasSize(1);
+    }
+
+    @Test
+    void heldRequestsAreBoundedInNumberAndOneThatLeavesFreesItsSeat() throws Exception {
+        start(1, Duration.ofMinutes(1));
+        decision = new Decision.Hold(Refusal.BUCKET_AWAY);
+        try (var first = new Socket(edge.getAddress(), edge.getPort())) {
+            first.getOutputStream().write("GET / HTTP/1.1\r\nHost: shop.example\r\n\r\n".getBytes(UTF_8));
+            assertThat(waiters.poll(30, SECONDS)).isNotNull();
+            assertRefused(post().join(), 503, "overloaded");
+        }
+        for (int i = 0; i < 3000 && room.seated() > 0; i++) {
+            Thread.sleep(10);
+        }
+        var second = post();
+        assertThat(waiters.poll(30, SECONDS)).isNotNull();
+        decision = box("b", 1, this::serve);
+        assertThat(second.join().statusCode()).isEqualTo(200);
+        assertThat(served).hasSize(1);
+    }
+}
