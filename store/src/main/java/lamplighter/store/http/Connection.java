@@ -38,7 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private State state = State.IDLE;
     private @Nullable Request request;
     private @Nullable Future<?> deadline;
-    private boolean holdsPartialHead;
+    private boolean isStraggler;
 
     private Connection(SocketChannel channel, Shared shared) {
         this.channel = channel;
@@ -84,7 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void begin(HttpRequest head) {
-        releasePartialHead();
+        stopStraggling();
         if (!shared.handler().hears(head)) {
             fallSilent();
             return;
@@ -111,9 +111,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (state == State.HEAD && !holdsPartialHead) {
-            holdsPartialHead = shared.partialHeads().tryTake(1);
-            if (!holdsPartialHead) {
+        boolean unchecked = state == State.HEAD || (state == State.BODY && request != null && request.isRefused());
+        if (unchecked && !isStraggler) {
+            isStraggler = shared.stragglers().tryTake(1);
+            if (!isStraggler) {
                 channel.close();
             }
         }
@@ -122,6 +123,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The reply is being written, whether or not all of the request was read. */
     void replying() {
         state = State.BUSY;
+        stopStraggling();
         allow(shared.limits().clientTimeout());
     }
 
@@ -133,15 +135,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Closing outright, with a body still arriving, would reset the connection and could take the reply with it. */
     void finish() {
-        state = State.DEAF;
-        request = null;
+        turnDeaf();
         channel.shutdownOutput();
     }
 
     void fallSilent() {
+        turnDeaf();
+        allow(shared.limits().idleTimeout());
+    }
+
+    private void turnDeaf() {
         state = State.DEAF;
         request = null;
-        allow(shared.limits().idleTimeout());
+        if (channel.pipeline().get(RequestDecoder.class) != null) {
+            channel.pipeline().remove(RequestDecoder.class); // It may still hold a large head.
+        }
     }
 
     @Override
@@ -149,7 +157,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (state == State.BODY && request != null) {
             request.release();
         }
-        releasePartialHead();
+        stopStraggling();
         cancelDeadline();
     }
 
@@ -161,10 +169,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    private void releasePartialHead() {
-        if (holdsPartialHead) {
-            holdsPartialHead = false;
-            shared.partialHeads().giveBack(1);
+    private void stopStraggling() {
+        if (isStraggler) {
+            isStraggler = false;
+            shared.stragglers().giveBack(1);
         }
     }
 

@@ -38,8 +38,8 @@ public final class HttpServer implements AutoCloseable {
 
     public static HttpServer start(InetSocketAddress address, Handler handler, Limits limits, InstantSource clock)
             throws IOException {
-        var shared = new Shared(
-                handler, limits, clock, new Budget(limits.bufferBytes()), new Budget(Limits.MAX_PARTIAL_HEADS));
+        var shared =
+                new Shared(handler, limits, clock, new Budget(limits.bufferBytes()), new Budget(Limits.MAX_STRAGGLERS));
         var connections = new Budget(limits.connections());
         var loops = new MultiThreadIoEventLoopGroup(
                 Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),

@@ -16,8 +16,8 @@ public record Limits(int connections, long bufferBytes, Duration clientTimeout, 
     public static final int MAX_HEADER_BYTES = 8 << 10;
     public static final int MAX_HEADERS = 100;
 
-    /** Connections that have sent part of a head. A head normally arrives whole, so only a slow client counts. */
-    public static final int MAX_PARTIAL_HEADS = 512;
+    /** Connections that are midway through a head, or through a refused body. They hold memory outside the budget. */
+    public static final int MAX_STRAGGLERS = 512;
 
     /** Room for one object of the largest size, with its framing. */
     private static final long MIN_BUFFER_BYTES = 40L << 20;

@@ -118,6 +118,10 @@ final class Request implements Exchange {
         }
     }
 
+    boolean isRefused() {
+        return refusal != null;
+    }
+
     /** The connection ends after this request's reply. */
     void makeLast() {
         last = true;
