@@ -58,14 +58,25 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <!-- The launcher reads this file's date as that of the build. An unchanged jar keeps its old date. -->
+          <execution>
+            <id>date-the-build</id>
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/built</outputFile>
+              <regenerateFile>true</regenerateFile>
+              <includeScope>runtime</includeScope>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
-          <!-- The launcher reads this jar's date as the date of the whole build. -->
-          <forceCreation>true</forceCreation>
           <archive>
             <manifest>
               <mainClass>lamplighter.cli.Main</mainClass>

@@ -1,7 +1,8 @@
 # shellcheck shell=bash disable=SC2154 # The caller sets root and jdk.
 # Builds a checkout. Nodes run from a copy of the jars, named by their content, so a later build cannot disturb them.
 
-built_jar=$root/cli/target/lib/lamplighter.jar
+jars=$root/cli/target/lib
+built=$root/cli/target/built
 builds=$root/target/builds
 
 maven() {
@@ -11,13 +12,13 @@ maven() {
 }
 
 sources_changed() {
-  [[ ! -f $built_jar ]] && return
+  [[ ! -f $built ]] && return
   [[ -n $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main -path "$root/simulator/*" -prune \
-    -o -newer "$built_jar" -print -quit) ]]
+    -o -newer "$built" -print -quit) ]]
 }
 
 build_is_stale() {
-  [[ ! -f $builds/current || $built_jar -nt $builds/current ]] || sources_changed
+  [[ ! -f $builds/current || $built -nt $builds/current ]] || sources_changed
 }
 
 compile() {
@@ -28,20 +29,20 @@ compile() {
     die "the build failed"
   fi
   # Dated from the start, so that a file saved during the build is built next time.
-  touch -r "$builds/started" "$built_jar"
+  touch -r "$builds/started" "$built"
 }
 
 publish() {
   local id
-  id=$(cat "${built_jar%/*}"/*.jar | cksum | tr ' ' -)
+  id=$(cat "$jars"/*.jar | cksum | tr ' ' -)
   if [[ ! -d $builds/$id ]]; then
     rm -rf "$builds/new"
-    cp -R "${built_jar%/*}" "$builds/new"
+    cp -R "$jars" "$builds/new"
     mv "$builds/new" "$builds/$id"
   fi
   touch "$builds/$id"
   echo "$id" >"$builds/next"
-  touch -r "$built_jar" "$builds/next"
+  touch -r "$built" "$builds/next"
   mv "$builds/next" "$builds/current"
   # shellcheck disable=SC2012 # The names are numbers.
   (cd "$builds" && ls -dt [0-9]* | tail -n +5 | xargs rm -rf)
