@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -251,6 +252,10 @@ public final class Exchange {
 
     boolean isUpgrade() {
         return upgrade;
+    }
+
+    void replying(HttpResponse head) {
+        observer.replying(head);
     }
 
     boolean replyMayLeave() {

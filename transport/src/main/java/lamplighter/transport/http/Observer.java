@@ -1,5 +1,6 @@
 package lamplighter.transport.http;
 
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** Follows one {@link Exchange}, on its event loop. */
@@ -13,6 +14,9 @@ public interface Observer {
     default boolean replyMayLeave() {
         return true;
     }
+
+    /** The head of the reply is leaving. */
+    default void replying(HttpResponse head) {}
 
     /** A box refused the request, so no app saw it. The exchange is waiting again. */
     default void refused(Exchange exchange, String reason) {

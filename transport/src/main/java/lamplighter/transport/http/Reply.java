@@ -107,6 +107,7 @@ final class Reply {
     }
 
     private void switchProtocols(HttpResponse head) {
+        exchange.replying(head);
         begun = true;
         tunnel = true;
         keepAlive = false;
@@ -116,6 +117,7 @@ final class Reply {
     }
 
     private void frame(HttpResponse head) {
+        exchange.replying(head);
         begun = true;
         HttpHeaders headers = head.headers();
         int status = head.status().code();
