@@ -1,0 +1,53 @@
+package lamplighter.box.apps;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+
+/** Replies that a lapse has caught. Each leaves if the lease resumes in time, and is dropped otherwise. */
+final class HeldReplies {
+    /** Outlasts the bucket outages that an edge rides out. */
+    static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
+
+    private static final Duration LOOK_EVERY = Duration.ofMillis(25);
+
+    private final Scheduler scheduler;
+    private final Map<Visit, LocalTick> deadlines = new LinkedHashMap<>();
+    private boolean looking;
+
+    HeldReplies(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    void add(Visit visit) {
+        deadlines.putIfAbsent(visit, scheduler.now().plus(LONGEST_HOLD));
+        lookLater();
+    }
+
+    void remove(Visit visit) {
+        deadlines.remove(visit);
+    }
+
+    private void lookLater() {
+        if (!looking && !deadlines.isEmpty()) {
+            looking = true;
+            scheduler.after(LOOK_EVERY, this::look);
+        }
+    }
+
+    private void look() {
+        looking = false;
+        LocalTick now = scheduler.now();
+        new LinkedHashMap<>(deadlines).forEach((visit, deadline) -> {
+            if (visit.isAllowed()) {
+                deadlines.remove(visit);
+                visit.exchange().resumeReply();
+            } else if (visit.length() == Visit.Length.ENDLESS || deadline.isBefore(now)) {
+                visit.failForLapse();
+            }
+        });
+        lookLater();
+    }
+}

@@ -1,0 +1,135 @@
+package lamplighter.box.apps;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import lamplighter.box.guard.GuardLink;
+import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol's view of a box's apps. News of the lease goes straight to the guard; everything else crosses to the
+ * traffic thread. A tenure that nobody has asked for costs nothing here.
+ */
+public final class HostedApps implements Apps {
+    private final App.Factory factory;
+    private final Patience patience;
+    private final Scheduler traffic;
+    private final @Nullable GuardLink guard;
+    private final AppMetrics metrics;
+
+    /** By slot: the protocol opens a slot's next tenure only once the last is vacated. */
+    private final Map<Integer, Tenancy> tenancies = new ConcurrentHashMap<>();
+
+    private volatile boolean halted;
+
+    /** @param guard null only in a group of demo boxes */
+    public HostedApps(
+            App.Factory factory, Patience patience, Scheduler traffic, @Nullable GuardLink guard, AppMetrics metrics) {
+        this.factory = factory;
+        this.patience = patience;
+        this.traffic = traffic;
+        this.guard = guard;
+        this.metrics = metrics;
+    }
+
+    public int appsAwake() {
+        return tenancies.values().stream().mapToInt(Tenancy::appsAwake).sum();
+    }
+
+    /** The agent is about to exit: nothing more is served, and the protocol is never told that it may carry on. */
+    public void halt() {
+        halted = true;
+        traffic.execute(() -> confirm(killEverything(), () -> {}));
+    }
+
+    boolean isHalted() {
+        return halted;
+    }
+
+    Tenancy tenancy(Tenure tenure) {
+        Tenancy tenancy =
+                tenancies.computeIfAbsent(tenure.slot(), _ -> new Tenancy(tenure, factory, patience, traffic));
+        if (!tenancy.tenure().equals(tenure)) {
+            throw new IllegalStateException("slot %d is open at generation %d, but generation %d has not stopped"
+                    .formatted(
+                            tenure.slot(), tenure.generation(), tenancy.tenure().generation()));
+        }
+        return tenancy;
+    }
+
+    @Override
+    public void leaseExtended(String incarnation, LocalTick until) {
+        if (guard != null) {
+            guard.leaseExtended(incarnation, until);
+        }
+    }
+
+    @Override
+    public void freeze() {
+        if (guard != null) {
+            guard.setLapsed(true);
+        }
+        traffic.execute(() -> List.copyOf(tenancies.values()).forEach(Tenancy::closeStreams));
+    }
+
+    @Override
+    public void thaw() {
+        if (guard != null) {
+            guard.setLapsed(false);
+        }
+    }
+
+    @Override
+    public void retire(Tenure tenure, Runnable done) {
+        metrics.handedOver();
+        traffic.execute(() -> confirm(vacate(tenure, Tenancy::retire), done));
+    }
+
+    @Override
+    public void kill(Tenure tenure, Runnable done) {
+        metrics.lost();
+        traffic.execute(() -> confirm(vacate(tenure, Tenancy::kill), done));
+    }
+
+    @Override
+    public void killAll(Runnable done) {
+        traffic.execute(() -> confirm(killEverything(), () -> {
+            // Nothing is left to thaw, and the next incarnation begins without a lapse.
+            thaw();
+            done.run();
+        }));
+    }
+
+    @Override
+    public boolean isBusy(int slot) {
+        Tenancy tenancy = tenancies.get(slot);
+        return tenancy != null && tenancy.appsAwake() > 0;
+    }
+
+    private CompletableFuture<Void> killEverything() {
+        return CompletableFuture.allOf(List.copyOf(tenancies.values()).stream()
+                .map(tenancy -> vacate(tenancy.tenure(), Tenancy::kill))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> vacate(Tenure tenure, Function<Tenancy, CompletableFuture<Void>> how) {
+        Tenancy tenancy = tenancies.get(tenure.slot());
+        return tenancy == null || !tenancy.tenure().equals(tenure)
+                ? CompletableFuture.completedFuture(null)
+                : how.apply(tenancy).thenRun(() -> tenancies.remove(tenure.slot(), tenancy));
+    }
+
+    private void confirm(CompletableFuture<Void> vacated, Runnable done) {
+        var _ = vacated.thenRun(() -> {
+            if (!halted) {
+                done.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,85 @@
+package lamplighter.box.apps;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SocketChannel;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Gives each run a port that no other app on the machine gets until that run is confirmed gone, so that a request
+ * meant for an app that has crashed cannot reach another.
+ *
+ * <p>The reservation is the UDP port of the same number. Every agent on the machine sees it, and it leaves the TCP port
+ * free for the app. The range should lie below the kernel's ephemeral ports, which any connection may take.
+ */
+public final class Ports {
+    private final int first;
+    private final int count;
+    private int next;
+
+    /** A port that is held until it is closed. */
+    record Reservation(int port, DatagramChannel claim) implements AutoCloseable {
+        @Override
+        public void close() {
+            try {
+                claim.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private Ports(int first, int last) {
+        this.first = first;
+        this.count = last - first + 1;
+        this.next = ThreadLocalRandom.current().nextInt(count);
+    }
+
+    /** Reads {@code FIRST-LAST}. */
+    public static Ports parse(String range) {
+        if (range.matches("[0-9]{1,5}-[0-9]{1,5}")) {
+            int dash = range.indexOf('-');
+            int first = Integer.parseInt(range.substring(0, dash));
+            int last = Integer.parseInt(range.substring(dash + 1));
+            if (1024 <= first && first <= last && last <= 65_535) {
+                return new Ports(first, last);
+            }
+        }
+        throw new IllegalArgumentException("'" + range + "' is not a range within 1024-65535, such as 28000-31999");
+    }
+
+    /** Goes round the range, so a port rests for as long as possible. Empty if all are taken. */
+    Optional<Reservation> reserve() {
+        for (int tried = 0; tried < count; tried++) {
+            next = (next + 1) % count;
+            Optional<Reservation> reservation = tryToReserve(first + next);
+            if (reservation.isPresent()) {
+                return reservation;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<Reservation> tryToReserve(int port) {
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+        Reservation reservation = null;
+        try (var trial = SocketChannel.open(StandardProtocolFamily.INET)) {
+            reservation = new Reservation(port, DatagramChannel.open(StandardProtocolFamily.INET));
+            reservation.claim().bind(address);
+            // As strict as an app that does not ask for SO_REUSEADDR: a port in TIME_WAIT counts as taken.
+            trial.setOption(StandardSocketOptions.SO_REUSEADDR, false).bind(address);
+            return Optional.of(reservation);
+        } catch (IOException taken) {
+            if (reservation != null) {
+                reservation.close();
+            }
+            return Optional.empty();
+        }
+    }
+}

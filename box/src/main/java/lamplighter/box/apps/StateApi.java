@@ -1,0 +1,193 @@
+package lamplighter.box.apps;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import lamplighter.node.HostPort;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.transport.EventLoops;
+
+/**
+ * Where apps read and commit their state. A token names one app under one tenure, and dies with its run, so an app can
+ * reach neither another's state nor, from an old run, its own (rule 11).
+ */
+public final class StateApi {
+    private static final String PATH = "/v1/state";
+    private static final String BEARER = "Bearer ";
+    private static final byte[] NOTHING = new byte[0];
+    private static final int MAX_CONNECTIONS = 4096;
+    private static final int IDLE_SECONDS = 120;
+
+    /** So many dead tokens are still told "fenced out"; older ones are merely unknown. */
+    private static final int REVOKED_KEPT = 1024;
+
+    private final SecureRandom random = new SecureRandom();
+    private final Map<String, Grant> grants = new HashMap<>();
+    private final SequencedSet<String> revoked = new LinkedHashSet<>();
+    private final AppMetrics metrics;
+    private final String url;
+    private int connections;
+
+    private record Grant(Tenure tenure, String app) {}
+
+    /** Listens. Not from the loop. */
+    public StateApi(HostPort address, EventLoop loop, AppMetrics metrics) throws IOException {
+        this.metrics = metrics;
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop)
+                .channelFactory(EventLoops.listeners())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address.resolve())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on --state-listen " + address + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+        url = "http://" + new HostPort(address.host(), port) + PATH;
+    }
+
+    String url() {
+        return url;
+    }
+
+    String grant(Tenure tenure, String app) {
+        byte[] secret = new byte[24];
+        random.nextBytes(secret);
+        String token = HexFormat.of().formatHex(secret);
+        grants.put(token, new Grant(tenure, app));
+        return token;
+    }
+
+    void revoke(String token) {
+        grants.remove(token);
+        revoked.add(token);
+        if (revoked.size() > REVOKED_KEPT) {
+            revoked.removeFirst();
+        }
+    }
+
+    private void accept(Channel channel) {
+        var _ = channel.closeFuture().addListener(_ -> connections--);
+        if (++connections > MAX_CONNECTIONS) {
+            var _ = channel.close();
+            return;
+        }
+        channel.pipeline()
+                .addLast(
+                        new ReadTimeoutHandler(IDLE_SECONDS),
+                        new HttpServerCodec(),
+                        new HttpServerKeepAliveHandler(),
+                        new HttpObjectAggregator(Binding.MAX_STATE_BYTES),
+                        new Connection());
+    }
+
+    /** Takes one request at a time. An app that sends another before its answer is cut off. */
+    private final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
+        private boolean busy;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (busy || !context.channel().isWritable()) {
+                var _ = context.close();
+                return;
+            }
+            busy = true;
+            String credentials = request.headers().get(AUTHORIZATION, "");
+            boolean isBearer = credentials.regionMatches(true, 0, BEARER, 0, BEARER.length());
+            String token = isBearer ? credentials.substring(BEARER.length()) : "";
+            Grant grant = grants.get(token);
+            if (request.decoderResult().isFailure()) {
+                answer(context, BAD_REQUEST, NOTHING);
+                var _ = context.close();
+            } else if (grant == null) {
+                answer(context, revoked.contains(token) ? CONFLICT : UNAUTHORIZED, NOTHING);
+            } else if (!request.uri().equals(PATH)) {
+                // Not 404, which an app would take for "nothing committed yet".
+                answer(context, BAD_REQUEST, NOTHING);
+            } else {
+                switch (request.method().name()) {
+                    case "GET" -> read(context, grant);
+                    case "PUT" -> commit(context, grant, ByteBufUtil.getBytes(request.content()));
+                    default -> answer(context, METHOD_NOT_ALLOWED, NOTHING);
+                }
+            }
+        }
+
+        private void read(ChannelHandlerContext context, Grant grant) {
+            byte[] state = grant.tenure().state(grant.app());
+            answer(context, state == null ? NOT_FOUND : OK, state == null ? NOTHING : state);
+        }
+
+        private void commit(ChannelHandlerContext context, Grant grant, byte[] state) {
+            grant.tenure()
+                    .commit(
+                            grant.app(),
+                            state,
+                            outcome -> context.executor().execute(() -> {
+                                metrics.committed(outcome);
+                                HttpResponseStatus status = switch (outcome) {
+                                    case SAVED -> NO_CONTENT;
+                                    case FENCED -> CONFLICT;
+                                    case UNKNOWN -> SERVICE_UNAVAILABLE;
+                                };
+                                answer(context, status, NOTHING);
+                            }));
+        }
+
+        private void answer(ChannelHandlerContext context, HttpResponseStatus status, byte[] body) {
+            busy = false;
+            var response = new DefaultFullHttpResponse(HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+            HttpUtil.setContentLength(response, body.length);
+            var _ = context.writeAndFlush(response);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            var _ = context.close();
+        }
+    }
+}

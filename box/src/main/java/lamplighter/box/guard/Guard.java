@@ -1,0 +1,139 @@
+package lamplighter.box.guard;
+
+import static java.lang.System.Logger.Level.WARNING;
+import static java.util.Objects.requireNonNull;
+
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import lamplighter.box.process.Runner;
+import lamplighter.box.process.RunnerSettings;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.membership.OwnSeal;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obeys the agent for as long as it lives. When it dies: kill the apps, confirm that, and only then seal its
+ * incarnation (rule 6), so that a crash costs no lease.
+ */
+final class Guard implements Runner.Listener {
+    private static final System.Logger LOG = System.getLogger(Guard.class.getName());
+
+    /** By then the lease is over, and wardens need no help. */
+    private static final Duration SEAL_PATIENCE = Duration.ofSeconds(25);
+
+    private final Context context;
+    private final String box;
+    private final BooleanSupplier isOnlyGuard;
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    private final Pipe<ToAgent> agent;
+    private @Nullable GuardedApps apps;
+    private @Nullable String incarnation;
+    private boolean ending;
+
+    /** Made, like all the rest, on the context's thread. */
+    Guard(Context context, String box, BooleanSupplier isOnlyGuard, InputStream input, OutputStream output) {
+        this.context = context;
+        this.box = box;
+        this.isOnlyGuard = isOnlyGuard;
+        agent = new Pipe<>(
+                input,
+                output,
+                ToGuard.class,
+                order -> context.scheduler().execute(() -> obey(order)),
+                () -> context.scheduler().execute(() -> end(incarnation)));
+    }
+
+    /** Completes once the apps are gone: with false if a seal was due and could not be written. */
+    CompletableFuture<Boolean> finished() {
+        return finished;
+    }
+
+    private void obey(ToGuard order) {
+        switch (order) {
+            case ToGuard.Setup setup -> setUp(setup.runner());
+            case ToGuard.Lease lease -> follow(lease);
+            case ToGuard.Lapse lapse -> apps().setLapsed(lapse.lapsed());
+            case ToGuard.Start start -> apps().start(start.run());
+            case ToGuard.Stop stop -> apps().stop(stop.run());
+            case ToGuard.Kill kill -> apps().kill(kill.run());
+            case ToGuard.Ping _ -> agent.send(new ToAgent.Alive());
+            case ToGuard.Dismiss _ -> end(null);
+        }
+    }
+
+    private GuardedApps apps() {
+        return requireNonNull(apps, "this box runs no app processes");
+    }
+
+    private void setUp(@Nullable RunnerSettings runner) {
+        if (runner != null) {
+            var scheduler = context.scheduler();
+            apps = new GuardedApps(scheduler, listener -> runner.newRunner(scheduler, listener), this);
+            // What looks left over may be a live twin's. If so, it keeps until this agent has a lease.
+            if (isOnlyGuard.getAsBoolean()) {
+                apps.killLeftovers();
+            }
+        }
+        agent.send(new ToAgent.Alive());
+    }
+
+    private void follow(ToGuard.Lease lease) {
+        if (incarnation == null) {
+            warmUp();
+        }
+        if (apps != null) {
+            if (!lease.incarnation().equals(incarnation)) {
+                apps.killLeftovers();
+            }
+            apps.leaseEnds(new LocalTick(lease.untilNanos()));
+        }
+        incarnation = lease.incarnation();
+    }
+
+    /** One read loads the credentials and the code of the seal now, when nobody is waiting for it. */
+    private void warmUp() {
+        Reading.object(context, Beat.key(box), found -> {
+            if (found != null) {
+                Beat.decode(found.body());
+            }
+        });
+    }
+
+    private void end(@Nullable String toSeal) {
+        if (ending) {
+            return;
+        }
+        ending = true;
+        Runnable afterApps = toSeal == null ? () -> finished.complete(true) : () -> seal(toSeal);
+        if (apps == null) {
+            afterApps.run();
+        } else {
+            apps.killAll(afterApps);
+        }
+    }
+
+    private void seal(String toSeal) {
+        OwnSeal.seal(
+                context, box, toSeal, "its agent died, and its guard stopped the apps", () -> finished.complete(true));
+        context.after(SEAL_PATIENCE, () -> {
+            LOG.log(WARNING, "the agent died and its apps are gone, but the bucket did not take the seal");
+            finished.complete(false);
+        });
+    }
+
+    @Override
+    public void started(int run, String address) {
+        agent.send(new ToAgent.Started(run, address));
+    }
+
+    @Override
+    public void gone(int run, String why) {
+        agent.send(new ToAgent.Gone(run, why));
+    }
+}

@@ -1,0 +1,188 @@
+package lamplighter.box.guard;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import lamplighter.box.process.Run;
+import lamplighter.box.process.Runner;
+import lamplighter.box.process.RunnerSettings;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The agent's end of its guard. If the guard dies, or stops answering while apps run, the agent kills the apps itself
+ * and reports the loss; it never goes on unguarded.
+ *
+ * <p>Runs are handled on the scheduler's thread. News of the lease may come from any, so that traffic cannot delay it.
+ */
+public final class GuardLink {
+    private static final Duration PING_GAP = Duration.ofMillis(500);
+
+    /** Counted in pings, not in time, so that a pause of the whole machine is not held against the guard. */
+    private static final int MOST_PINGS_UNANSWERED = 6;
+
+    private final Process process;
+    private final Pipe<ToGuard> pipe;
+    private final @Nullable RunnerSettings runner;
+    private final Scheduler scheduler;
+    private final Map<Integer, Entry> runs = new HashMap<>();
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final CompletableFuture<String> lost = new CompletableFuture<>();
+    private final CompletableFuture<Void> cleanedUp = new CompletableFuture<>();
+    private final Runner.Listener reports = new Reports();
+    private int lastRun = ThreadLocalRandom.current().nextInt(Run.ID_LIMIT);
+    private boolean pinging;
+    private volatile boolean heard;
+    private volatile @Nullable String incarnation;
+
+    private record Entry(Run run, Runner.Listener listener) {}
+
+    /** Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal. */
+    public GuardLink(List<String> guardCommand, @Nullable RunnerSettings runner, Scheduler scheduler)
+            throws IOException {
+        this.runner = runner;
+        this.scheduler = scheduler;
+        var command = new ArrayList<>(List.of("setsid"));
+        command.addAll(guardCommand);
+        process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
+        pipe = new Pipe<>(
+                process.getInputStream(),
+                process.getOutputStream(),
+                ToAgent.class,
+                this::received,
+                () -> scheduler.execute(() -> lose("its guard died")));
+        pipe.send(new ToGuard.Setup(runner));
+    }
+
+    public CompletableFuture<Void> ready() {
+        return ready;
+    }
+
+    /** Completes, with the cause, as soon as the guard is lost. */
+    public CompletableFuture<String> lost() {
+        return lost;
+    }
+
+    /** Completes after {@link #lost}, once every app is confirmed gone. */
+    public CompletableFuture<Void> cleanedUp() {
+        return cleanedUp;
+    }
+
+    /** The one that the guard would seal. */
+    public @Nullable String incarnation() {
+        return incarnation;
+    }
+
+    public void leaseExtended(String current, LocalTick until) {
+        incarnation = current;
+        pipe.send(new ToGuard.Lease(current, until.nanos()));
+    }
+
+    public void setLapsed(boolean lapsed) {
+        if (runner != null) {
+            pipe.send(new ToGuard.Lapse(lapsed));
+        }
+    }
+
+    /** Returns the id of the new run. The listener is never called from within. */
+    public int start(String app, int port, Map<String, String> environment, Runner.Listener listener) {
+        do {
+            lastRun = (lastRun + 1) % Run.ID_LIMIT;
+        } while (runs.containsKey(lastRun));
+        var run = new Run(lastRun, app, port, environment);
+        if (lost.isDone()) {
+            scheduler.execute(() -> listener.gone(run.id(), "never started"));
+            return run.id();
+        }
+        runs.put(run.id(), new Entry(run, listener));
+        pipe.send(new ToGuard.Start(run));
+        if (!pinging) {
+            ping(0);
+        }
+        return run.id();
+    }
+
+    public void stop(int run) {
+        pipe.send(new ToGuard.Stop(run));
+    }
+
+    public void kill(int run) {
+        pipe.send(new ToGuard.Kill(run));
+    }
+
+    /** Lets the guard go without a seal, and waits a little for it to exit. From any thread but the scheduler's. */
+    public void dismiss() throws InterruptedException {
+        pipe.send(new ToGuard.Dismiss());
+        process.waitFor(5, SECONDS);
+    }
+
+    private void received(ToAgent message) {
+        heard = true;
+        switch (message) {
+            case ToAgent.Alive _ -> ready.complete(null);
+            case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
+            case ToAgent.Gone(int run, String why) -> scheduler.execute(() -> reports.gone(run, why));
+        }
+    }
+
+    private void ping(int unanswered) {
+        pinging = !runs.isEmpty() && !lost.isDone();
+        if (pinging && unanswered == MOST_PINGS_UNANSWERED) {
+            lose("its guard stopped answering");
+        } else if (pinging) {
+            heard = false;
+            pipe.send(new ToGuard.Ping());
+            scheduler.after(PING_GAP, () -> ping(heard ? 0 : unanswered + 1));
+        }
+    }
+
+    private void lose(String why) {
+        if (lost.complete(why)) {
+            // Until it is dead, it could still start a run that we had looked for in vain.
+            process.toHandle().destroyForcibly();
+            var _ = process.onExit().thenRunAsync(this::killApps, scheduler);
+        }
+    }
+
+    private void killApps() {
+        if (runner == null || runs.isEmpty()) {
+            cleanedUp.complete(null);
+            return;
+        }
+        Runner own = runner.newRunner(scheduler, reports);
+        for (Entry entry : List.copyOf(runs.values())) {
+            own.adopt(entry.run());
+            own.kill(entry.run().id());
+        }
+    }
+
+    private final class Reports implements Runner.Listener {
+        @Override
+        public void started(int run, String address) {
+            Entry entry = runs.get(run);
+            if (entry != null) {
+                entry.listener().started(run, address);
+            }
+        }
+
+        @Override
+        public void gone(int run, String why) {
+            Entry entry = runs.remove(run);
+            if (entry != null) {
+                entry.listener().gone(run, why);
+            }
+            if (lost.isDone() && runs.isEmpty()) {
+                cleanedUp.complete(null);
+            }
+        }
+    }
+}

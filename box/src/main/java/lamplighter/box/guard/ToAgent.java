@@ -1,0 +1,15 @@
+package lamplighter.box.guard;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What a guard tells its agent. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface ToAgent {
+    /** Answers a ping, and the set-up. */
+    record Alive() implements ToAgent {}
+
+    record Started(int run, String address) implements ToAgent {}
+
+    /** No process of the run is left. */
+    record Gone(int run, String why) implements ToAgent {}
+}

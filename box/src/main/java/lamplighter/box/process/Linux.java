@@ -1,0 +1,122 @@
+package lamplighter.box.process;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** The few system calls that the JDK lacks. The numbers hold on x86-64 and AArch64, from Linux 5.3. One thread only. */
+final class Linux {
+    private static final int RLIMIT_LOCKS = 10;
+    private static final long PIDFD_SEND_SIGNAL = 424;
+    private static final long PIDFD_OPEN = 434;
+    private static final short POLLIN = 1;
+
+    private static final MethodHandle PRLIMIT =
+            link("prlimit", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
+    private static final MethodHandle POLL =
+            link("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
+    private static final MethodHandle SYSCALL = link(
+            "syscall",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+
+    /** Holds a {@code struct rlimit} or a {@code struct pollfd} for the length of one call. */
+    private final MemorySegment struct = Arena.ofAuto().allocate(JAVA_LONG, 2);
+
+    /** The signals that apps are sent. NONE only tests for the process. */
+    enum Signal {
+        NONE(0),
+        KILL(9),
+        TERM(15),
+        CONT(18),
+        STOP(19);
+
+        private final int number;
+
+        Signal(int number) {
+            this.number = number;
+        }
+    }
+
+    /** The process's hard limit on file locks; empty if the process is gone or is another user's. */
+    OptionalLong lockLimit(int pid) {
+        return prlimit(pid, MemorySegment.NULL, struct)
+                ? OptionalLong.of(struct.getAtIndex(JAVA_LONG, 1))
+                : OptionalLong.empty();
+    }
+
+    void trySetLockLimit(int pid, long limit) {
+        struct.setAtIndex(JAVA_LONG, 0, limit);
+        struct.setAtIndex(JAVA_LONG, 1, limit);
+        prlimit(pid, struct, MemorySegment.NULL);
+    }
+
+    Optional<PidFd> open(int pid) {
+        long descriptor = syscall(PIDFD_OPEN, pid, 0);
+        return descriptor < 0 ? Optional.empty() : Optional.of(new PidFd((int) descriptor));
+    }
+
+    /** Names one process for good, even after its id has been given to another. */
+    final class PidFd implements AutoCloseable {
+        private final int descriptor;
+
+        private PidFd(int descriptor) {
+            this.descriptor = descriptor;
+        }
+
+        void send(Signal signal) {
+            syscall(PIDFD_SEND_SIGNAL, descriptor, signal.number);
+        }
+
+        /** True once every thread has ended, whether or not the process has been reaped. */
+        boolean hasExited() {
+            struct.set(JAVA_INT, 0, descriptor);
+            struct.set(JAVA_SHORT, 4, POLLIN);
+            try {
+                return (int) POLL.invokeExact(struct, 1L, 0) > 0;
+            } catch (Throwable e) {
+                throw new IllegalStateException(e);
+            }
+        }
+
+        @Override
+        public void close() {
+            try {
+                CLOSE.invokeExact(descriptor);
+            } catch (Throwable e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+
+    private static boolean prlimit(int pid, MemorySegment wanted, MemorySegment current) {
+        try {
+            return (int) PRLIMIT.invokeExact(pid, RLIMIT_LOCKS, wanted, current) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static long syscall(long number, long first, long second) {
+        try {
+            return (long) SYSCALL.invokeExact(number, first, second, 0L, 0L);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+    }
+}

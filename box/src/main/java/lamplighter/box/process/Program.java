@@ -1,0 +1,49 @@
+package lamplighter.box.process;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import lamplighter.protocol.time.Scheduler;
+
+/** Runs one of the operator's short-lived programs, such as a driver or a health check, within a time limit. */
+public final class Program {
+    private Program() {}
+
+    /**
+     * Starts the program. Later, on the scheduler, the callback gets how it failed, or nothing if it exited with 0.
+     *
+     * @return a way to kill the program and its children early, which counts as a failure
+     */
+    public static Runnable run(
+            ProcessBuilder builder, Duration timeout, Scheduler scheduler, Consumer<Optional<String>> ended) {
+        Process process;
+        try {
+            process = builder.start();
+            process.getOutputStream().close();
+        } catch (IOException e) {
+            scheduler.execute(() -> ended.accept(Optional.of("could not be run: " + e.getMessage())));
+            return () -> {};
+        }
+        var deadline = scheduler.now().plus(timeout);
+        var timer = scheduler.after(timeout, () -> killTree(process));
+        Runnable exited = () -> {
+            timer.cancel();
+            String failure = scheduler.now().isBefore(deadline)
+                    ? "exited with status " + process.exitValue()
+                    : "did not finish within " + timeout.toMillis() + " ms";
+            ended.accept(process.exitValue() == 0 ? Optional.empty() : Optional.of(failure));
+        };
+        var _ = process.onExit().thenRunAsync(exited, scheduler);
+        return () -> killTree(process);
+    }
+
+    private static void killTree(Process process) {
+        if (process.isAlive()) {
+            List<ProcessHandle> children = process.descendants().toList();
+            process.destroyForcibly();
+            children.forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+}

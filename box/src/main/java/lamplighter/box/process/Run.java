@@ -1,0 +1,14 @@
+package lamplighter.box.process;
+
+import java.util.Map;
+
+/**
+ * One life of an app, from a wake to its confirmed stop.
+ *
+ * @param id below {@link #ID_LIMIT}, and unique among this box's runs
+ * @param port reserved for this run on the whole machine
+ * @param environment all of it: a run inherits nothing
+ */
+public record Run(int id, String app, int port, Map<String, String> environment) {
+    public static final int ID_LIMIT = 1 << 24;
+}

@@ -1,0 +1,37 @@
+package lamplighter.box.process;
+
+import java.time.Duration;
+
+/**
+ * A way to run apps. Every run that is started or adopted is reported gone exactly once, and only when nothing of it
+ * can run again. All calls, in both directions, are on the runner's one thread.
+ */
+public interface Runner {
+    /** Not called while frozen. */
+    void start(Run run);
+
+    /** Takes charge of a run that another process started, in order to kill it. */
+    void adopt(Run run);
+
+    /** Asks the run to exit, and kills it if it takes too long. */
+    void stop(int run);
+
+    /** Never thaws first. */
+    void kill(int run);
+
+    void setFrozen(boolean frozen);
+
+    /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */
+    void killLeftovers(Runnable done);
+
+    /** How long before the box stops serving a freeze begins. The lease itself runs a little longer still. */
+    Duration freezeTime();
+
+    /** Hears what becomes of runs. */
+    interface Listener {
+        /** The app is to be reached at this host and port, once it listens. */
+        void started(int run, String address);
+
+        void gone(int run, String why);
+    }
+}

@@ -1,0 +1,92 @@
+package lamplighter.box.apps;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.node.HostPort;
+import lamplighter.protocol.ownership.Tenure.Commit;
+import lamplighter.transport.EventLoops;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class StateApiTest {
+    private final EventLoopGroup group = EventLoops.create("traffic", 1);
+    private final EventLoop loop = group.next();
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final FakeTenure tenure = new FakeTenure();
+    private StateApi api;
+    private String shop;
+
+    @BeforeEach
+    void open() throws Exception {
+        api = new StateApi(new HostPort("127.0.0.1", 0), loop, new AppMetrics(new PrometheusRegistry()));
+        shop = loop.submit(() -> api.grant(tenure, "shop")).get();
+    }
+
+    @AfterEach
+    void close() {
+        client.shutdownNow();
+        var _ = group.shutdownGracefully(0, 1, SECONDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAVED, 204, 200", "FENCED, 409, 404", "UNKNOWN, 503, 404"})
+    void putAnswersWhatBecameOfTheCommit(Commit outcome, int putStatus, int getStatus) throws Exception {
+        var put = call("PUT", shop, "one");
+        tenure.nextCommit().accept(outcome);
+
+        assertThat(put.get().statusCode()).isEqualTo(putStatus);
+        assertThat(call("GET", shop, "").get().statusCode()).isEqualTo(getStatus);
+    }
+
+    @Test
+    void tokenReachesOnlyItsOwnApp() throws Exception {
+        String blog = loop.submit(() -> api.grant(tenure, "blog")).get();
+        var put = call("PUT", shop, "the shop's");
+        tenure.nextCommit().accept(Commit.SAVED);
+        put.get();
+
+        assertThat(call("GET", shop, "").get().body()).isEqualTo("the shop's");
+        assertThat(call("GET", blog, "").get().statusCode()).isEqualTo(404);
+        assertThat(call("GET", "unknown", "").get().statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void tokenOfAnEndedRunIsFencedOut() throws Exception {
+        loop.submit(() -> api.revoke(shop)).get();
+
+        assertThat(call("PUT", shop, "late").get().statusCode()).isEqualTo(409);
+    }
+
+    @Test
+    void stateMayTakeFourKibibytesAndNoMore() throws Exception {
+        assertThat(call("PUT", shop, "x".repeat(4097)).get().statusCode()).isEqualTo(413);
+
+        var put = call("PUT", shop, "x".repeat(4096));
+        tenure.nextCommit().accept(Commit.SAVED);
+        assertThat(put.get().statusCode()).isEqualTo(204);
+    }
+
+    private CompletableFuture<HttpResponse<String>> call(String method, String token, String body) {
+        var request = HttpRequest.newBuilder(URI.create(api.url()))
+                .header("Authorization", "Bearer " + token)
+                .method(method, BodyPublishers.ofString(body));
+        return client.sendAsync(request.build(), BodyHandlers.ofString());
+    }
+}

@@ -1,0 +1,75 @@
+package lamplighter.box.guard;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import lamplighter.box.apps.TrafficThread;
+import lamplighter.box.process.Run;
+import lamplighter.box.process.Runner;
+import lamplighter.box.process.RunnerSettings;
+import lamplighter.transport.EventLoops;
+
+/** The guard's rule over a real runner, with a test in the agent's place. The program is a shell script. */
+final class Bench implements Runner.Listener, AutoCloseable {
+    final Map<Integer, String> started = new ConcurrentHashMap<>();
+    final Map<Integer, String> gone = new ConcurrentHashMap<>();
+
+    private final EventLoopGroup group = EventLoops.create("bench", 1);
+    private final TrafficThread thread = new TrafficThread(group.next());
+    private final Path folder;
+    private final GuardedApps apps;
+
+    Bench(Path folder, String box, RunnerSettings.Kind kind, String script) throws IOException {
+        this.folder = folder;
+        Path program = Files.createTempFile(folder, "program", "");
+        Files.writeString(program, "#!/bin/sh\ncd \"$FOLDER\"\n" + script);
+        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+        var settings = new RunnerSettings(
+                kind, program.toString(), folder + box, null, environment(""), folder.toString(), 20_000, 500);
+        apps = new GuardedApps(thread, listener -> settings.newRunner(thread, listener), this);
+    }
+
+    private Map<String, String> environment(String app) {
+        return Map.of("PATH", System.getenv("PATH"), "FOLDER", folder.toString(), "LAMPLIGHTER_APP", app);
+    }
+
+    /** Returns once the guard has taken the order. */
+    void tell(Consumer<GuardedApps> order) {
+        CompletableFuture.runAsync(() -> order.accept(apps), thread).join();
+    }
+
+    void lease(Duration length) {
+        tell(guard -> guard.leaseEnds(thread.now().plus(length)));
+    }
+
+    void start(int run, String app) {
+        tell(guard -> guard.start(new Run(run, app, 1, environment(app))));
+    }
+
+    @Override
+    public void started(int run, String address) {
+        started.put(run, address);
+    }
+
+    @Override
+    public void gone(int run, String why) {
+        gone.put(run, why);
+    }
+
+    @Override
+    public void close() {
+        var done = new CompletableFuture<Void>();
+        tell(guard -> guard.killAll(() -> done.complete(null)));
+        done.orTimeout(30, SECONDS).join();
+        var _ = group.shutdownGracefully(0, 1, SECONDS);
+    }
+}

@@ -1,0 +1,157 @@
+package lamplighter.box.guard;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static lamplighter.box.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import lamplighter.box.process.RunnerSettings.Kind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GuardedCommandTest {
+    /** Leaves a child with another session, another parent and no environment. Both write down their ids. */
+    private static final String DAEMONIZES = """
+            [ "$LAMPLIGHTER_APP" = stubborn ] && trap '' TERM
+            (env -i setsid /bin/sh -c 'echo $$ >>"$0"; exec sleep 600' "$LAMPLIGHTER_APP" &)
+            echo $$ >>"$LAMPLIGHTER_APP"
+            exec sleep 600
+            """;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void appAndItsDaemonFreezeWhenTheLeaseEndsAndThawWhenItResumes() throws Exception {
+        try (var bench = bench("a")) {
+            List<String> shop = wake(bench, 1, "shop");
+
+            bench.lease(ofMillis(300));
+            eventually("both are frozen", () -> states(shop).equals("TT"));
+
+            bench.lease(ofHours(1));
+            eventually("both run again", () -> states(shop).equals("SS"));
+        }
+    }
+
+    @Test
+    void stopIsConfirmedOnlyWhenTheDaemonIsGoneAndSparesOtherApps() throws Exception {
+        try (var bench = bench("a")) {
+            List<String> stubborn = wake(bench, 1, "stubborn");
+            List<String> blog = wake(bench, 2, "blog");
+
+            bench.tell(guard -> guard.stop(1));
+            eventually("the stop is confirmed", () -> bench.gone.containsKey(1));
+
+            assertThat(states(stubborn)).isEmpty();
+            assertThat(bench.gone.get(1)).contains("did not exit when asked");
+            assertThat(states(blog)).hasSize(2);
+        }
+    }
+
+    @Test
+    void crashOfTheFirstProcessEndsTheWholeRun() throws Exception {
+        try (var bench = new Bench(folder, "a", Kind.COMMAND, "setsid sleep 600 & echo $! >child; exit 3")) {
+            bench.lease(ofHours(1));
+            bench.start(1, "shop");
+            eventually("it is gone", () -> bench.gone.containsKey(1));
+
+            assertThat(bench.gone.get(1)).isEqualTo("exited with status 3");
+            assertThat(states(Files.readAllLines(folder.resolve("child")))).isEmpty();
+        }
+    }
+
+    @Test
+    void frozenAppIsKilledWithoutRunningAgain() throws Exception {
+        String script = "trap 'echo >>woke' CONT TERM; echo $$ >shop; while :; do sleep 0.01; done";
+        try (var bench = new Bench(folder, "a", Kind.COMMAND, script)) {
+            bench.lease(ofHours(1));
+            bench.start(1, "shop");
+            eventually("it runs", () -> pids("shop").size() == 1);
+            bench.tell(guard -> guard.setLapsed(true));
+            eventually("it is frozen", () -> states(pids("shop")).matches("[TD]"));
+
+            bench.tell(guard -> guard.kill(1));
+            eventually("it is gone", () -> bench.gone.containsKey(1));
+
+            assertThat(folder.resolve("woke")).doesNotExist();
+        }
+    }
+
+    @Test
+    void nothingStartsWithoutALease() throws Exception {
+        try (var bench = bench("a")) {
+            bench.start(1, "shop");
+            bench.start(2, "blog");
+            bench.tell(guard -> guard.stop(2));
+            assertThat(bench.started).isEmpty();
+            assertThat(bench.gone).containsOnlyKeys(2);
+
+            bench.lease(ofHours(1));
+            assertThat(bench.started).containsOnlyKeys(1);
+        }
+    }
+
+    @Test
+    void successorKillsLeftoversOfItsOwnBoxBeforeItStartsAnything() throws Exception {
+        try (var earlier = bench("a");
+                var neighbour = bench("b");
+                var successor = bench("a")) {
+            List<String> leftover = wake(earlier, 1, "shop");
+            List<String> others = wake(neighbour, 1, "blog");
+
+            successor.tell(GuardedApps::killLeftovers);
+            successor.lease(ofHours(1));
+            successor.start(2, "wiki");
+            eventually("the new app starts", () -> successor.started.containsKey(2));
+
+            assertThat(states(leftover)).isEmpty();
+            assertThat(states(others)).hasSize(2);
+        }
+    }
+
+    @Test
+    void guardThatLostItsLeaseLeavesItsTwinsAppsAlone() throws Exception {
+        try (var twin = bench("a")) {
+            List<String> twins = wake(twin, 2, "blog");
+            try (var old = bench("a")) {
+                wake(old, 1, "shop");
+                old.tell(guard -> guard.setLapsed(true));
+            }
+            assertThat(states(twins)).matches("[SR]{2}");
+        }
+    }
+
+    private Bench bench(String box) throws IOException {
+        return new Bench(folder, box, Kind.COMMAND, DAEMONIZES);
+    }
+
+    private List<String> wake(Bench bench, int run, String app) throws Exception {
+        bench.lease(ofHours(1));
+        bench.start(run, app);
+        eventually(app + " and its daemon run", () -> states(pids(app)).equals("SS"));
+        return pids(app);
+    }
+
+    private List<String> pids(String app) throws IOException {
+        return Files.exists(folder.resolve(app)) ? Files.readAllLines(folder.resolve(app)) : List.of();
+    }
+
+    /** The kernel's letter for each process that still lives. */
+    private static String states(List<String> pids) {
+        var letters = new StringBuilder();
+        for (String pid : pids) {
+            try {
+                String stat = Files.readString(Path.of("/proc", pid, "stat"));
+                letters.append(stat.charAt(stat.lastIndexOf(')') + 2));
+            } catch (IOException gone) {
+                letters.append('X');
+            }
+        }
+        return letters.toString().replaceAll("[XZ]", "");
+    }
+}
