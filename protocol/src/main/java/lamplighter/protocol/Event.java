@@ -3,6 +3,7 @@ package lamplighter.protocol;
 import static java.lang.System.Logger.Level.DEBUG;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
 
 import java.lang.System.Logger.Level;
 
@@ -14,7 +15,35 @@ public enum Event {
     WRITE_RECOGNISED(DEBUG),
     SNAPSHOT_READ(DEBUG),
     SEALED_SELF(INFO),
-    JOINED(INFO);
+    JOINED(INFO),
+    BEAT_RECOGNISED(DEBUG),
+    NAME_TAKEN(WARNING),
+    SEALING_PREDECESSOR(WARNING),
+    STATE_CHANGED(INFO),
+    LAPSED(WARNING),
+    RESUMED(INFO),
+    DIED(WARNING),
+    LEFT(INFO),
+    WARDEN_ON_DUTY(INFO),
+    WARDEN_OFF_DUTY(INFO),
+    SEALED(WARNING),
+    SEALED_BY_WITNESS(WARNING),
+    SEALED_UNREADABLE(ERROR),
+    SEAL_LOST(DEBUG),
+    ROSTER_WRITTEN(INFO),
+    ROSTER_CONTENDED(DEBUG),
+    SNAPSHOT_WRITTEN(DEBUG),
+    BEAT_COLLECTED(DEBUG),
+    REBALANCING(INFO),
+    CLAIMED(INFO),
+    CLAIM_BLOCKED(DEBUG),
+    CLAIM_LOST(INFO),
+    RELEASED(INFO),
+    FENCED(WARNING),
+    SLOT_DAMAGED(ERROR),
+    WITNESS_WITHDREW(DEBUG),
+    WITNESS_DROPPED(INFO),
+    BOX_ABANDONED(INFO);
 
     private final Level level;
 

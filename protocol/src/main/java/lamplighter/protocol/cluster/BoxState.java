@@ -15,7 +15,9 @@ public enum BoxState {
     DRAINING(4),
     /** An operator has barred its beats. */
     EVICTED(5),
-    SEALED(6);
+    SEALED(6),
+    /** Sealed, and about to be deleted. */
+    COLLECTED(7);
 
     private final int signal;
 

@@ -75,7 +75,7 @@ public record Timings(Settings settings, int boxes) {
 
     /** How long the bucket must have worked since a beat fell due, for every live box to have got one through. */
     public Duration grace() {
-        return Spans.min(Spans.times(lease(), 0.5), Spans.ofSeconds(2.5 + 3.0 * boxes / settings.budget()));
+        return Spans.min(Spans.times(lease(), 0.4), Spans.ofSeconds(2.5 + 3.0 * boxes / settings.budget()));
     }
 
     /** The requests a second left for moves, once beats and polls have had theirs. */

@@ -51,6 +51,10 @@ public final class EdgeDirectory {
         }
     }
 
+    public static void anyPublished(Context context, Consumer<Boolean> any) {
+        Reading.object(context, KEY, found -> any.accept(!edgesIn(found).isEmpty()));
+    }
+
     /** Publishes the edge's key in place of any other under its name, unless it is there already. */
     public static void publish(Context context, EdgeProfile edge, Runnable done) {
         Reading.object(context, KEY, found -> publishOver(context, edge, found, done));

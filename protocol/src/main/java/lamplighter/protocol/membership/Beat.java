@@ -96,12 +96,16 @@ public record Beat(
         return (int) (size % SIGNALS);
     }
 
+    public static boolean signalsSeal(int signal) {
+        return signal == BoxState.SEALED.signal() || signal == BoxState.COLLECTED.signal();
+    }
+
     public int signal() {
         return admitted == 0 && verdict == null ? JOINING : state.signal();
     }
 
     public boolean isSealed() {
-        return state == BoxState.SEALED;
+        return signalsSeal(state.signal());
     }
 
     public Duration lease() {
@@ -119,6 +123,11 @@ public record Beat(
 
     public Beat sealed(String write, String cause, boolean crashed) {
         return ended(BoxState.SEALED, new Verdict(write, cause, crashed));
+    }
+
+    /** Warns a newcomer under this name that a delete is on its way. */
+    public Beat collected(String write) {
+        return ended(BoxState.COLLECTED, new Verdict(write, cause(), false));
     }
 
     /** This beat as a conditional write, padded with spaces so that its size gives its signal. */

@@ -67,6 +67,16 @@ public record Change(
         return new Change(left, joined, states, pairs, slots, touched, drained, settings, halt, floor);
     }
 
+    /** A warden's change in one line. */
+    public String summary() {
+        return "%d joined, %d left, %d changed state, %d slots have a new heir"
+                .formatted(
+                        joined == null ? 0 : joined.size(),
+                        left == null ? 0 : left.size(),
+                        states == null ? 0 : states.size(),
+                        heirs == null ? 0 : heirs.length / 2);
+    }
+
     /** Roughly how many entries it has. */
     public int size() {
         return (left == null ? 0 : 8 * left.size())

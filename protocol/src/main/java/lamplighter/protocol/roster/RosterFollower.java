@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * before the read began is {@linkplain #damage damage}, and stays so until {@code recover} has raised the floor.
  */
 public final class RosterFollower {
+    private static final int MOST_HINTS_WAITING = 64;
+
     private final Context context;
     private final Runnable changed;
 
@@ -99,16 +101,18 @@ public final class RosterFollower {
         }
     }
 
-    /** Reads until that epoch has arrived, once at most beyond any read under way. A wrong hint costs one read. */
-    public void reach(long epoch) {
+    /** Runs the task once that epoch has arrived, or a read begun from now on has not brought it (rule 13). */
+    public void reach(long epoch, Runnable then) {
         if (roster.epoch() >= epoch) {
-            return;
+            then.run();
         } else if (readingSince == null) {
-            poll();
-        } else if (waitingForThis.size() < 64) {
+            refresh(then);
+        } else if (waitingForThis.size() < MOST_HINTS_WAITING) {
             waitingForThis.add(() -> {
-                if (roster.epoch() < epoch) {
-                    poll();
+                if (roster.epoch() >= epoch) {
+                    then.run();
+                } else {
+                    waitingForNext.add(then);
                 }
             });
         }

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public record RosterHead(
     public static final String KEY = "roster";
     public static final String SNAPSHOTS = "rosters/";
 
+    private static final Pattern SNAPSHOT_KEY = Pattern.compile(SNAPSHOTS + "([0-9]{1,18})-.+");
     private static final int WRITES_KEPT = 32;
 
     /** An immutable object that holds the whole {@link Roster} of that epoch. */
@@ -39,6 +43,11 @@ public record RosterHead(
         public String key() {
             return SNAPSHOTS + epoch + "-" + id;
         }
+
+        public static OptionalLong epochOfKey(String key) {
+            Matcher matcher = SNAPSHOT_KEY.matcher(key);
+            return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+        }
     }
 
     /** A change, and about when it was written. */
@@ -46,6 +55,11 @@ public record RosterHead(
         public Step {
             requireNonNull(at);
             requireNonNull(change);
+        }
+
+        /** A step from the future counts too, or a step back of the store's clock would let the head grow. */
+        public boolean isOlderThan(Duration age, StoreTime now) {
+            return now.since(at).abs().compareTo(age) > 0;
         }
     }
 
@@ -85,7 +99,7 @@ public record RosterHead(
     public RosterHead restingOn(Snapshot base, StoreTime now, Duration keep) {
         int dropped = 0;
         while (epoch - steps.size() + dropped < base.epoch()
-                && now.since(steps.get(dropped).at()).compareTo(keep) > 0) {
+                && steps.get(dropped).isOlderThan(keep, now)) {
             dropped++;
         }
         return new RosterHead(

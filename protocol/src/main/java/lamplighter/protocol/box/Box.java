@@ -1,0 +1,270 @@
+package lamplighter.protocol.box;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.Link;
+import lamplighter.protocol.link.LinkListener;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.membership.NameClaim;
+import lamplighter.protocol.membership.OwnSeal;
+import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A box's part in the protocol: one incarnation after another, for as long as its agent runs.
+ *
+ * <pre>
+ * waiting for a sound roster --> claiming the name --> an incarnation --sealed, evicted, damage--> killing its apps
+ *          ^------------------------------------------------------------------------------------------+
+ * </pre>
+ *
+ * All methods are for the protocol thread, unless they say otherwise.
+ */
+public final class Box {
+    private static final Duration EAGER_POLL = Duration.ofMillis(200);
+    /** Deaths during an outage are sealed soon after it, and must be known within 15 s of its end. */
+    private static final Duration POLL_AFTER_OUTAGE = Duration.ofSeconds(4);
+
+    private static final Duration AFTER_OUTAGE = Duration.ofSeconds(15);
+    /** A drain waits this long for the roster to name other heirs, and as long for a lapse to end. */
+    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(8);
+
+    private static final Duration DRAIN_TICK = Duration.ofMillis(20);
+    private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
+
+    private final Context context;
+    private final Profile profile;
+    private final Apps apps;
+    private final RosterFollower follower;
+    private final EdgeDirectory edges;
+    private final Gate gate;
+    private final Scope polling;
+
+    private volatile @Nullable Incarnation current;
+    private @Nullable Scope claiming;
+    private boolean killing;
+    private List<String> past = List.of();
+    private @Nullable String complaint;
+    private @Nullable Runnable drained;
+    private Scheduler.Timer nextPoll = Scheduler.Timer.NONE;
+    private Duration eagerPoll = EAGER_POLL;
+    private LocalTick lastOutage = LocalTick.LONG_AGO;
+
+    public Box(Context context, Profile profile, Apps apps) {
+        this.context = context;
+        this.profile = profile;
+        this.apps = apps;
+        polling = new Scope(context);
+        follower = new RosterFollower(context, this::rosterRead);
+        edges = new EdgeDirectory(context);
+        gate = new LeaseGate(context.scheduler(), () -> current);
+    }
+
+    public void start() {
+        poll();
+    }
+
+    /** Any thread may use it. */
+    public Gate gate() {
+        return gate;
+    }
+
+    /** This box's own view of the fleet. Any thread may ask. */
+    public Roster roster() {
+        return follower.roster();
+    }
+
+    /** Why the box is not fit for traffic, or null if it is. Any thread may ask. */
+    public @Nullable String unfit() {
+        Incarnation incarnation = current;
+        String damage = follower.damage();
+        if (damage != null) {
+            return damage;
+        } else if (incarnation == null || incarnation.holdings() == null) {
+            return "it has not joined the roster";
+        }
+        return gate.leaseRunning() ? null : "its lease is not running";
+    }
+
+    public EdgeDirectory edges() {
+        return edges;
+    }
+
+    /** Takes a link from an edge whose key has been checked. */
+    public LinkListener<ToBox> accept(Link<ToEdge> link) {
+        if (current != null) {
+            return current.accept(link);
+        }
+        link.close();
+        return new LinkListener<>() {
+            @Override
+            public void received(ToBox message) {}
+
+            @Override
+            public void closed() {}
+        };
+    }
+
+    /** The verdict of the health command. An unhealthy box asks for its slots to be moved. */
+    public void healthy(boolean healthy, String why) {
+        boolean changed = healthy != (complaint == null);
+        complaint = healthy ? null : why;
+        if (changed && current != null) {
+            current.stateChanged();
+        }
+    }
+
+    /** Hands every slot over, seals the incarnation and stops. If the bucket is away, it kills the apps and gives up. */
+    public void drain(Runnable done) {
+        if (drained != null) {
+            return;
+        }
+        drained = done;
+        stopClaiming();
+        if (current != null) {
+            current.stateChanged();
+            pollEagerly();
+            continueDrain(context.now());
+        } else if (!killing) {
+            stop();
+        }
+    }
+
+    private void continueDrain(LocalTick began) {
+        Incarnation incarnation = current;
+        if (incarnation == null) {
+            return;
+        } else if (incarnation.hasLapsedFor(DRAIN_PATIENCE)) {
+            end("it was asked to stop while the bucket was away", false);
+        } else if ((incarnation.isKnownToDrain() || context.elapsed(began, DRAIN_PATIENCE)) && incarnation.empty()) {
+            end("it was drained and shut down", false);
+        } else {
+            context.after(DRAIN_TICK, () -> continueDrain(began));
+        }
+    }
+
+    private void poll() {
+        LocalTick began = context.now();
+        follower.refresh(polling.whileOpen(() -> {
+            if (context.elapsed(began, POLL_AFTER_OUTAGE)) {
+                lastOutage = context.now();
+            }
+            schedulePoll();
+            rosterRead();
+        }));
+    }
+
+    private void schedulePoll() {
+        Duration usual = follower.roster().timings().rosterPoll();
+        boolean hurried =
+                !context.elapsed(lastOutage, AFTER_OUTAGE) && !context.climate().throttling(context.now());
+        Duration wait = Spans.min(eagerPoll, hurried ? Spans.min(usual, POLL_AFTER_OUTAGE) : usual);
+        eagerPoll = Spans.min(Timings.LONGEST_LEASE, Spans.times(eagerPoll, 1.6));
+        nextPoll.cancel();
+        nextPoll = polling.context().after(Spans.times(wait, context.random().nextDouble(0.9, 1)), this::poll);
+    }
+
+    /** The box expects the roster to change on its account, so it looks soon, and then ever less often. */
+    private void pollEagerly() {
+        eagerPoll = EAGER_POLL;
+        schedulePoll();
+    }
+
+    private void rosterRead() {
+        String damage = follower.damage();
+        if (damage != null) {
+            stopClaiming();
+            if (current != null) {
+                end("the bucket cannot be trusted: " + damage, false);
+            }
+        } else if (current != null) {
+            current.rosterRead();
+        } else if (claiming == null && !killing && drained == null) {
+            claiming = new Scope(context);
+            new NameClaim(claiming.context(), profile.box(), past, this::incarnate).look();
+        }
+    }
+
+    private void stopClaiming() {
+        if (claiming != null) {
+            claiming.close();
+            claiming = null;
+        }
+    }
+
+    private void incarnate(NameClaim.Vacancy vacancy) {
+        stopClaiming();
+        var incarnation = new Incarnation(context, profile, vacancy, follower, apps, new Agent());
+        current = incarnation;
+        incarnation.start();
+        pollEagerly();
+    }
+
+    private void end(String cause, boolean crashed) {
+        Incarnation ended = requireNonNull(current);
+        ended.end();
+        current = null;
+        killing = true;
+        context.report(
+                drained == null ? Event.DIED : Event.LEFT, "incarnation %s is over: %s".formatted(ended.id(), cause));
+        apps.killAll(() -> context.scheduler().execute(() -> {
+            past = Stream.concat(Stream.of(ended.id()), past.stream().limit(3)).toList();
+            if (drained == null) {
+                killing = false;
+                poll();
+            } else {
+                sealAndStop(ended.id(), cause, crashed);
+            }
+        }));
+    }
+
+    private void sealAndStop(String incarnation, String cause, boolean crashed) {
+        Context last = polling.context();
+        OwnSeal.seal(last, profile.box(), incarnation, cause, crashed, this::stop);
+        last.after(LAST_SEAL_PATIENCE, this::stop);
+    }
+
+    private void stop() {
+        polling.close();
+        follower.stop();
+        requireNonNull(drained).run();
+    }
+
+    private final class Agent implements Incarnation.Agent {
+        @Override
+        public boolean isDraining() {
+            return drained != null;
+        }
+
+        @Override
+        public @Nullable String complaint() {
+            return complaint;
+        }
+
+        @Override
+        public void died(String cause) {
+            end(cause, true);
+        }
+
+        @Override
+        public void resumed() {
+            lastOutage = context.now();
+            schedulePoll();
+        }
+    }
+}

@@ -1,0 +1,362 @@
+package lamplighter.protocol.box;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.link.Link;
+import lamplighter.protocol.link.LinkListener;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.membership.Heart;
+import lamplighter.protocol.membership.Lease;
+import lamplighter.protocol.membership.NameClaim;
+import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.ownership.Holding;
+import lamplighter.protocol.ownership.Holdings;
+import lamplighter.protocol.roster.Departure;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.warden.Duty;
+import lamplighter.protocol.witness.Vouching;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One life of a box in the fleet, from its first beat to its end. It joins the heart, the lease, the holdings, warden
+ * duty and the edges' links, all in one {@link Scope}, so that nothing of it acts after {@link #end}.
+ */
+final class Incarnation {
+    /** What an incarnation needs from its agent. */
+    interface Agent {
+        boolean isDraining();
+
+        @Nullable
+        String complaint();
+
+        /** The incarnation cannot go on. The agent calls {@link #end}. */
+        void died(String cause);
+
+        /** A lapse has ended. */
+        void resumed();
+    }
+
+    /** How soon a beat says that the claims are done, for {@code status}. */
+    private static final Duration SETTLED_FOR = Duration.ofMillis(400);
+
+    private final Scope scope;
+    private final Context context;
+    private final Scheduler agentsThread;
+    private final Profile profile;
+    private final String id;
+    private final NameClaim.Vacancy vacancy;
+    private final RosterFollower follower;
+    private final Apps apps;
+    private final Agent agent;
+    private final LocalTick born;
+    private final Heart heart;
+    private final Lease lease;
+    private final Condition condition;
+    private final Audience audience;
+    private final Vouching vouching;
+    private final Duty duty;
+    private Roster known;
+    private @Nullable Owner self;
+    private volatile @Nullable Holdings holdings;
+    private @Nullable LocalTick lapsedAt;
+    private LocalTick runningSince = LocalTick.LONG_AGO;
+    private Scheduler.Timer settled = Scheduler.Timer.NONE;
+
+    Incarnation(
+            Context outer,
+            Profile profile,
+            NameClaim.Vacancy vacancy,
+            RosterFollower follower,
+            Apps apps,
+            Agent agent) {
+        scope = new Scope(outer);
+        context = scope.context();
+        agentsThread = outer.scheduler();
+        this.profile = profile;
+        this.vacancy = vacancy;
+        this.follower = follower;
+        this.apps = apps;
+        this.agent = agent;
+        id = context.uniqueId();
+        born = context.now();
+        known = follower.roster();
+        var wiring = new Wiring();
+        heart = new Heart(context, profile.box(), id, vacancy.tag(), wiring);
+        lease = new Lease(context, wiring);
+        condition = new Condition(context, vacancy.strikes());
+        audience = new Audience(scope, id, wiring);
+        vouching = new Vouching(context, profile.pool(), wiring);
+        duty = new Duty(scope, follower, profile.box(), id, heart, audience::isLongAttended);
+    }
+
+    String id() {
+        return id;
+    }
+
+    Lease lease() {
+        return lease;
+    }
+
+    /** Null until admitted. Any thread may ask. */
+    @Nullable
+    Holdings holdings() {
+        return holdings;
+    }
+
+    boolean hasLapsedFor(Duration span) {
+        return lapsedAt != null && context.elapsed(lapsedAt, span);
+    }
+
+    LinkListener<ToBox> accept(Link<ToEdge> link) {
+        return audience.accept(link);
+    }
+
+    void start() {
+        apps.leaseExtended(id, LocalTick.LONG_AGO); // The guard can seal it from its first beat on.
+        heart.beatSoon();
+    }
+
+    void stateChanged() {
+        heart.beatSoon();
+    }
+
+    /** After each read of the roster, changed or not. */
+    void rosterRead() {
+        Roster roster = follower.roster();
+        if (self != null && roster.hasLeft(self)) {
+            Departure departure = roster.departure(id);
+            agent.died("the roster has dropped it" + (departure == null ? "" : ": " + departure.cause()));
+            return;
+        }
+        if (roster.epoch() != known.epoch()) {
+            follow(roster);
+        }
+        duty.reconsider();
+    }
+
+    /** Hands everything over, and says whether that is done. */
+    boolean empty() {
+        if (holdings != null) {
+            holdings.empty();
+        }
+        return holdings == null || holdings.isEmpty();
+    }
+
+    boolean isKnownToDrain() {
+        Member member = self == null ? null : follower.roster().member(self.number());
+        return member == null || member.state() == BoxState.DRAINING;
+    }
+
+    void end() {
+        lease.end();
+        audience.dismiss();
+        scope.close();
+        if (holdings != null) {
+            holdings.abandon();
+        }
+    }
+
+    private void follow(Roster roster) {
+        Member member = self == null ? roster.named(profile.box()) : null;
+        if (member != null && member.incarnation().equals(id)) {
+            self = member.asOwner();
+            holdings = new Holdings(context, agentsThread, self, follower, known, apps, new Wiring());
+            context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
+            lease.update(heart.allowsUntil());
+            heart.beatSoon();
+        }
+        known = roster;
+        if (holdings != null) {
+            holdings.reconcile();
+            vouching.want(roster.settings().witness());
+        }
+        if (duty.isOn()) {
+            audience.tellAll(); // Edges hear of a new epoch from its writer sooner than from their next poll.
+        }
+    }
+
+    private @Nullable String complaint() {
+        boolean stuck = holdings != null
+                && holdings.isStuck()
+                && lease.isRunning()
+                && context.elapsed(runningSince.orLater(heart.grace().lastOutage()), Timings.LONGEST_LEASE.dividedBy(2))
+                && !context.climate().throttling(context.now());
+        return stuck ? "its beats get through, and its claims do not" : agent.complaint();
+    }
+
+    private final class Wiring implements Heart.Body, Lease.Holder, Holdings.Host, Audience.Speaker, Vouching.Host {
+        @Override
+        public Beat compose(long sequence, Duration stated) {
+            return new Beat(
+                    id,
+                    sequence,
+                    profile,
+                    condition.state(agent.isDraining(), complaint(), audience.isDeserted()),
+                    stated.toMillis(),
+                    self == null ? 0 : self.admitted(),
+                    vacancy.follows(),
+                    vacancy.strikes(),
+                    context.now().since(born).toMillis(),
+                    holdings == null ? Beat.Load.NONE : holdings.load(),
+                    vouching.named(),
+                    null);
+        }
+
+        @Override
+        public Timings timings() {
+            return follower.roster().timings();
+        }
+
+        @Override
+        public LocalTick vouchedUntil(Beat.Witnessed term) {
+            return vouching.vouchedUntil(term);
+        }
+
+        @Override
+        public void termsChanged() {
+            if (self != null) {
+                lease.update(heart.allowsUntil());
+            }
+        }
+
+        @Override
+        public void stopped(String cause) {
+            agent.died(cause);
+        }
+
+        @Override
+        public void wentBack(String evidence) {
+            follower.distrust(evidence);
+        }
+
+        @Override
+        public void confirmMembership(Runnable confirmed) {
+            // A roster without us, or damage, ends the incarnation before this callback could run.
+            follower.refresh(scope.whileOpen(confirmed));
+        }
+
+        @Override
+        public void extended(LocalTick until) {
+            apps.leaseExtended(id, until);
+            audience.leaseChanged();
+        }
+
+        @Override
+        public void began() {
+            if (lapsedAt != null) {
+                context.report(
+                        Event.RESUMED,
+                        "serving again after a lapse of %s, with every binding kept"
+                                .formatted(Spans.text(context.now().since(lapsedAt))));
+                apps.thaw();
+                agent.resumed();
+            }
+            lapsedAt = null;
+            runningSince = context.now();
+            audience.tellAll();
+            requireNonNull(holdings).resume();
+        }
+
+        @Override
+        public void lapsed() {
+            lapsedAt = context.now();
+            apps.freeze();
+            audience.tellAll();
+            context.report(Event.LAPSED, "the lease lapsed, and the apps are frozen: " + heart.trouble());
+        }
+
+        @Override
+        public boolean leaseRunning() {
+            return lease.isRunning();
+        }
+
+        @Override
+        public void changed(int slot) {
+            audience.slotChanged(slot);
+            settled.cancel();
+            if (requireNonNull(holdings).isSettled()) {
+                settled = context.after(SETTLED_FOR, heart::beatSoon);
+            }
+        }
+
+        @Override
+        public LocalTick leaseUntil() {
+            return lease.until();
+        }
+
+        @Override
+        public long epoch() {
+            return follower.roster().epoch();
+        }
+
+        @Override
+        public Collection<Holding> holdings() {
+            return holdings == null ? List.of() : holdings.all();
+        }
+
+        @Override
+        public @Nullable Holding holding(int slot) {
+            return holdings == null ? null : holdings.get(slot);
+        }
+
+        @Override
+        public void heard(String edge, ToBox message) {
+            switch (message) {
+                case ToBox.Hint hint -> {
+                    Runnable hurry = scope.whileOpen(() -> {
+                        if (holdings != null) {
+                            hint.wanted().forEach(holdings::wanted);
+                        }
+                    });
+                    follower.reach(hint.epoch(), hurry);
+                }
+                case ToBox.Vouch vouch -> vouching.received(edge, vouch);
+                case ToBox.Withdrawal withdrawal -> duty.withdrawn(edge, withdrawal);
+                case ToBox.Hello _ -> {}
+            }
+        }
+
+        @Override
+        public List<ToBox.Hello> edges() {
+            return audience.edges();
+        }
+
+        @Override
+        public void send(String edge, ToEdge.Challenge challenge) {
+            audience.send(edge, challenge);
+        }
+
+        @Override
+        public Set<Beat.Witnessed> binding() {
+            return heart.witnesses();
+        }
+
+        @Override
+        public void vouched() {
+            termsChanged();
+        }
+
+        @Override
+        public void renamed() {
+            heart.beatSoon();
+        }
+    }
+}

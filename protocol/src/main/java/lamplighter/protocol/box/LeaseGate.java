@@ -1,0 +1,69 @@
+package lamplighter.protocol.box;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.ownership.Holding;
+import lamplighter.protocol.ownership.Holdings;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Gate} of whichever incarnation the box is now. */
+final class LeaseGate implements Gate {
+    private final Scheduler clock;
+    private final Supplier<@Nullable Incarnation> current;
+
+    LeaseGate(Scheduler clock, Supplier<@Nullable Incarnation> current) {
+        this.clock = clock;
+        this.current = current;
+    }
+
+    @Override
+    public Admission admit(int slot, long generation, long catalog) {
+        Incarnation incarnation = current.get();
+        Holdings holdings = incarnation == null ? null : incarnation.holdings();
+        Holding holding = holdings == null ? null : holdings.get(slot);
+        if (incarnation == null || holding == null || holding.generation() != generation) {
+            return new Refused(Refusal.NOT_OWNER);
+        } else if (!holding.isOpen()) {
+            return new Refused(Refusal.MOVING);
+        } else if (catalog < holding.catalog()) {
+            return new Refused(Refusal.STALE_CATALOG);
+        }
+        return incarnation.lease().isRunning() ? new Admitted(holding) : new Refused(Refusal.LEASE_LAPSED);
+    }
+
+    @Override
+    public boolean mayReply(Tenure tenure) {
+        // In this order: a holding that is still owned afterwards belongs to the incarnation whose lease was read.
+        return leaseRunning() && ((Holding) tenure).isOwned();
+    }
+
+    @Override
+    public boolean leaseRunning() {
+        Incarnation incarnation = current.get();
+        return incarnation != null && incarnation.lease().isRunning();
+    }
+
+    @Override
+    public Duration leaseLeft() {
+        Incarnation incarnation = current.get();
+        LocalTick now = clock.now();
+        return incarnation == null
+                ? Duration.ZERO
+                : incarnation.lease().until().orLater(now).since(now);
+    }
+
+    @Override
+    public List<Tenure> tenures() {
+        Incarnation incarnation = current.get();
+        Holdings holdings = incarnation == null ? null : incarnation.holdings();
+        List<Tenure> open = holdings == null
+                ? List.of()
+                : List.copyOf(holdings.all().stream().filter(Holding::isOpen).toList());
+        return incarnation != null && incarnation.lease().isRunning() ? open : List.of();
+    }
+}

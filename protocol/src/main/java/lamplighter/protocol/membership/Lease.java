@@ -1,0 +1,113 @@
+package lamplighter.protocol.membership;
+
+import java.time.Duration;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+
+/**
+ * Whether the box may serve at this instant (rule 7).
+ *
+ * <pre>
+ * waiting --beats allow, and a roster read after that has us--> running --time runs out--> waiting
+ * </pre>
+ *
+ * A lapse is not a death, but a beat that lands after one proves less than it seems: some stores let a conditional
+ * write create a missing key, so a box that slept through its seal and the collection of its beat could beat again.
+ * Beats are collected only after the roster has dropped them, hence the read.
+ */
+public final class Lease {
+    /** Serving ends this long before the lease does, which is the time that the guard has to freeze the apps. */
+    public static final Duration STOP_MARGIN = Duration.ofMillis(250);
+
+    /** What the lease needs from its incarnation. */
+    public interface Holder {
+        /** Runs the task after a roster read that begins from now on, if that read shows us as a member. */
+        void confirmMembership(Runnable confirmed);
+
+        void extended(LocalTick until);
+
+        void began();
+
+        void lapsed();
+    }
+
+    private final Context context;
+    private final Holder holder;
+    private volatile LocalTick until = LocalTick.LONG_AGO;
+    private LocalTick allowed = LocalTick.LONG_AGO;
+    private boolean running;
+    private boolean confirming;
+    private Scheduler.Timer expiry = Scheduler.Timer.NONE;
+
+    public Lease(Context context, Holder holder) {
+        this.context = context;
+        this.holder = holder;
+    }
+
+    /** Any thread may ask. It reads the clock, and so does not depend on a timer having fired. */
+    public boolean isRunning() {
+        return context.now().isBefore(until);
+    }
+
+    public LocalTick until() {
+        return until;
+    }
+
+    /** Takes what the beats now allow. */
+    public void update(LocalTick beatsAllow) {
+        allowed = beatsAllow.minus(STOP_MARGIN);
+        lapseIfOver();
+        if (running && !allowed.equals(until)) {
+            runUntilAllowed();
+            lapseIfOver();
+        } else if (!running) {
+            confirm();
+        }
+    }
+
+    /** For good. */
+    public void end() {
+        until = LocalTick.LONG_AGO;
+    }
+
+    private void confirm() {
+        LocalTick allowedBeforeRead = allowed;
+        if (confirming || !context.now().isBefore(allowedBeforeRead)) {
+            return;
+        }
+        confirming = true;
+        holder.confirmMembership(() -> {
+            confirming = false;
+            if (context.now().isBefore(allowedBeforeRead.orEarlier(allowed))) {
+                running = true;
+                runUntilAllowed();
+                holder.began();
+            } else {
+                confirm();
+            }
+        });
+    }
+
+    private void runUntilAllowed() {
+        until = allowed;
+        holder.extended(until);
+        expiry.cancel();
+        expiry = context.at(until, this::expire);
+    }
+
+    private void expire() {
+        lapseIfOver();
+        if (running) {
+            expiry = context.at(until, this::expire);
+        }
+    }
+
+    private void lapseIfOver() {
+        if (running && !isRunning()) {
+            running = false;
+            expiry.cancel();
+            holder.lapsed();
+        }
+    }
+}

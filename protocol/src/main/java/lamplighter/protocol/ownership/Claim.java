@@ -1,0 +1,161 @@
+package lamplighter.protocol.ownership;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.roster.Departure;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An heir's pursuit of one slot (rule 9).
+ *
+ * <pre>
+ * queued --> reading --owner released or left the roster--> writing --landed--> (a Holding)
+ *    ^          | owner alive                                  | lost
+ *    +--- blocked <--------------------------------------------+
+ * </pre>
+ *
+ * A write is pursued until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
+ */
+final class Claim {
+    private static final Duration FIRST_WAIT = Duration.ofMillis(300);
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+
+    private final Estate estate;
+    private final Context context;
+    private final int slot;
+    private final Consumer<@Nullable Holding> over;
+    private @Nullable LocalTick callingSince;
+    private @Nullable Owner blockedBy;
+    private Duration wait = FIRST_WAIT;
+    private Scheduler.Timer retry = Scheduler.Timer.NONE;
+    private boolean wantedMeanwhile;
+    private long claimed = -1;
+
+    /** @param over is given the holding, or null if the claim was given up */
+    Claim(Estate estate, int slot, Consumer<@Nullable Holding> over) {
+        this.estate = estate;
+        this.context = estate.context();
+        this.slot = slot;
+        this.over = over;
+        estate.turns().add(slot, this::read);
+    }
+
+    boolean isCallingFor(Duration span) {
+        return callingSince != null && context.elapsed(callingSince, span);
+    }
+
+    void rosterChanged() {
+        if (callingSince != null) {
+            return;
+        } else if (!estate.shouldHold(slot)) {
+            retry.cancel();
+            estate.turns().remove(slot);
+            over.accept(null);
+        } else if (blockedBy != null && estate.roster().hasLeft(blockedBy)) {
+            queue();
+        }
+    }
+
+    /** Requests are waiting, and as far as the edge knows nobody holds the slot. */
+    void wanted() {
+        if (callingSince != null) {
+            wantedMeanwhile = true;
+        } else if (blockedBy != null) {
+            read(() -> {});
+        } else {
+            estate.turns().hurry(slot);
+        }
+    }
+
+    private void queue() {
+        retry.cancel();
+        blockedBy = null;
+        estate.turns().add(slot, this::read);
+    }
+
+    private void read(Runnable done) {
+        retry.cancel();
+        callingSince = context.now();
+        wantedMeanwhile = false;
+        long epoch = estate.roster().epoch();
+        Reading.object(context, Binding.key(slot), found -> judge(found, epoch, done));
+    }
+
+    private void judge(GetResult.@Nullable Found found, long epoch, Runnable done) {
+        Binding binding = estate.reads().check(slot, found);
+        Owner owner = binding == null ? null : binding.owner();
+        if (found != null && binding != null && estate.self().equals(owner) && claimed == binding.generation()) {
+            finish(
+                    new Holding(estate, binding, found.tag(), epoch),
+                    done); // It landed, and an operator has amended it.
+        } else if (found == null || binding == null || !estate.shouldHold(slot)) {
+            finish(null, done);
+        } else if (owner == null
+                || owner.equals(estate.self())
+                || estate.roster().hasLeft(owner)) {
+            write(binding, found, epoch, done);
+        } else {
+            block(owner);
+            done.run();
+        }
+    }
+
+    private void write(Binding current, GetResult.Found found, long epoch, Runnable done) {
+        Binding next = current.claimedBy(
+                estate.self(), estate.roster().floor(), context.uniqueId(), cause(current), found.now());
+        claimed = next.generation();
+        Pursuit.start(context, next.replacing(found.tag()), outcome -> {
+            switch (outcome) {
+                case Pursuit.Landed landed -> {
+                    estate.reads().wrote(next);
+                    context.report(
+                            Event.CLAIMED,
+                            "claimed slot %d at generation %d: %s".formatted(slot, next.generation(), next.cause()));
+                    finish(new Holding(estate, next, landed.tag(), epoch), done);
+                }
+                case Pursuit.Lost lost -> {
+                    context.report(Event.CLAIM_LOST, "slot %d changed under a claim".formatted(slot));
+                    judge(lost.current(), epoch, done);
+                }
+            }
+        });
+    }
+
+    private String cause(Binding current) {
+        Owner owner = current.owner();
+        if (owner == null) {
+            return current.cause();
+        } else if (owner.admitted() <= estate.roster().floor()) {
+            return "the bucket was recovered";
+        }
+        Departure departure = estate.roster().departure(owner.incarnation());
+        return "box %s left the roster%s".formatted(owner.box(), departure == null ? "" : ": " + departure.cause());
+    }
+
+    private void block(Owner owner) {
+        callingSince = null;
+        blockedBy = owner;
+        estate.follower().reach(owner.admitted(), () -> {});
+        context.report(Event.CLAIM_BLOCKED, "slot %d is still held by %s".formatted(slot, owner.box()));
+        if (wantedMeanwhile) {
+            read(() -> {});
+        } else {
+            retry = context.after(context.jitter(wait), this::queue);
+            wait = Spans.min(LONGEST_WAIT, wait.multipliedBy(2));
+        }
+    }
+
+    private void finish(@Nullable Holding holding, Runnable done) {
+        over.accept(holding);
+        done.run();
+    }
+}

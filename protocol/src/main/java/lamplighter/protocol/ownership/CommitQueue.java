@@ -1,0 +1,131 @@
+package lamplighter.protocol.ownership;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+
+/** The commits that wait for a slot's next write: each app's latest, at a rate that no one app can exceed. */
+final class CommitQueue {
+    private static final Duration GAP = Duration.ofMillis(100);
+    private static final Duration GAP_WHILE_THROTTLED = Duration.ofSeconds(1);
+    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(20);
+
+    private static final class Caller {
+        final Consumer<Tenure.Commit> outcome;
+        Scheduler.Timer deadline = Scheduler.Timer.NONE;
+        boolean answered;
+
+        Caller(Consumer<Tenure.Commit> outcome) {
+            this.outcome = outcome;
+        }
+
+        void answer(Tenure.Commit result) {
+            deadline.cancel();
+            if (!answered) {
+                answered = true;
+                outcome.accept(result);
+            }
+        }
+    }
+
+    private static final class Entry {
+        byte[] state;
+        final List<Caller> callers = new ArrayList<>();
+        /** Whether a write that carried one of these commits may have landed. */
+        boolean exposed;
+
+        Entry(byte[] state) {
+            this.state = state;
+        }
+    }
+
+    private final Context context;
+    private final Map<String, Entry> waiting = new LinkedHashMap<>();
+    private final Map<String, Entry> sent = new LinkedHashMap<>();
+    private final Map<String, LocalTick> nextAllowed = new HashMap<>();
+
+    CommitQueue(Context context) {
+        this.context = context;
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    void add(String app, byte[] state, Consumer<Tenure.Commit> outcome) {
+        Entry entry = waiting.computeIfAbsent(app, _ -> new Entry(state));
+        entry.state = state;
+        if (!entry.callers.isEmpty() && entry.callers.getFirst().answered) {
+            entry.callers.removeIf(caller -> caller.answered);
+        }
+        var caller = new Caller(outcome);
+        caller.deadline = context.after(ANSWER_WITHIN, () -> caller.answer(Tenure.Commit.UNKNOWN));
+        entry.callers.add(caller);
+    }
+
+    /** When the first of the waiting may be written. */
+    LocalTick readyAt() {
+        return waiting.keySet().stream()
+                .map(this::allowedAt)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /** Takes the commits that may be written now. */
+    Map<String, byte[]> take() {
+        LocalTick now = context.now();
+        LocalTick next = now.plus(context.climate().throttling(now) ? GAP_WHILE_THROTTLED : GAP);
+        var states = new LinkedHashMap<String, byte[]>();
+        waiting.forEach((app, entry) -> {
+            if (!now.isBefore(allowedAt(app))) {
+                sent.put(app, entry);
+                states.put(app, entry.state);
+                nextAllowed.put(app, next);
+            }
+        });
+        waiting.keySet().removeAll(states.keySet());
+        return states;
+    }
+
+    void saved() {
+        answerAll(sent, _ -> Tenure.Commit.SAVED);
+    }
+
+    /** The write was not acknowledged. Its commits wait again, behind nothing but later ones of their own apps. */
+    void putBack(boolean mayHaveLanded) {
+        sent.forEach((app, entry) -> {
+            entry.exposed |= mayHaveLanded;
+            waiting.merge(app, entry, (later, earlier) -> {
+                earlier.state = later.state;
+                earlier.callers.addAll(later.callers);
+                return earlier;
+            });
+        });
+        sent.clear();
+    }
+
+    /** The tenure is over. */
+    void fence() {
+        answerAll(sent, _ -> Tenure.Commit.UNKNOWN);
+        answerAll(waiting, entry -> entry.exposed ? Tenure.Commit.UNKNOWN : Tenure.Commit.FENCED);
+    }
+
+    private LocalTick allowedAt(String app) {
+        return nextAllowed.getOrDefault(app, LocalTick.LONG_AGO);
+    }
+
+    private static void answerAll(Map<String, Entry> entries, Function<Entry, Tenure.Commit> result) {
+        List<Entry> all = List.copyOf(entries.values());
+        entries.clear();
+        all.forEach(entry -> entry.callers.forEach(caller -> caller.answer(result.apply(entry))));
+    }
+}

@@ -1,0 +1,239 @@
+package lamplighter.protocol.ownership;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.calls.Attempts;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A slot that this incarnation owns, from its claim to its release (rules 9 and 11).
+ *
+ * <pre>
+ * OPEN --handover--> RETIRING --apps stopped--> STOPPED --commits saved--> RELEASING --settled--> OVER
+ *   any phase --the binding is another's, or is damaged, or the incarnation ends--> OVER
+ * </pre>
+ *
+ * No transition leads back, so a generation whose release was sent is never served again. One call is under way at a
+ * time, each write conditional on the last, so an earlier commit never lands after a later one.
+ */
+public final class Holding implements Tenure {
+    private enum Phase {
+        OPEN,
+        RETIRING,
+        STOPPED,
+        RELEASING,
+        OVER
+    }
+
+    private final Estate estate;
+    private final Context context;
+    private final CommitQueue commits;
+    private volatile Binding binding;
+    private volatile Phase phase = Phase.OPEN;
+    private ETag tag;
+    private long readUnderEpoch;
+    private String reason = "";
+    private boolean calling;
+    private boolean queued;
+    private Scheduler.Timer pause = Scheduler.Timer.NONE;
+
+    Holding(Estate estate, Binding binding, ETag tag, long readUnderEpoch) {
+        this.estate = estate;
+        this.context = estate.context();
+        this.binding = binding;
+        this.tag = tag;
+        this.readUnderEpoch = readUnderEpoch;
+        commits = new CommitQueue(context);
+    }
+
+    @Override
+    public int slot() {
+        return binding.slot();
+    }
+
+    @Override
+    public long generation() {
+        return binding.generation();
+    }
+
+    /** The oldest version of the catalog by which a request may be routed here. */
+    public long catalog() {
+        return binding.catalog();
+    }
+
+    @Override
+    public boolean isOpen() {
+        return phase == Phase.OPEN;
+    }
+
+    /** Whether the binding is still surely this box's, so that replies may leave. */
+    public boolean isOwned() {
+        return phase.compareTo(Phase.RELEASING) < 0;
+    }
+
+    @Override
+    public byte @Nullable [] state(String app) {
+        return binding.states().get(app);
+    }
+
+    @Override
+    public void commit(String app, byte[] state, Consumer<Commit> outcome) {
+        if (state.length > Binding.MAX_STATE_BYTES) {
+            throw new IllegalArgumentException(
+                    "a state of %d bytes is over the limit of %d".formatted(state.length, Binding.MAX_STATE_BYTES));
+        }
+        estate.agentsThread().execute(() -> {
+            if (isOwned()) {
+                commits.add(app, state, outcome);
+                proceed();
+            } else {
+                outcome.accept(Commit.FENCED);
+            }
+        });
+    }
+
+    /** Hands the slot over in its turn, if there is still a reason to by then. */
+    void handOver(Supplier<@Nullable String> why) {
+        if (!isOpen() || queued) {
+            return;
+        }
+        queued = true;
+        estate.turns().add(slot(), done -> {
+            queued = false;
+            String cause = why.get();
+            if (cause != null) {
+                retire(cause);
+            }
+            done.run();
+        });
+    }
+
+    /** Takes the next step, if no call is under way. */
+    void proceed() {
+        if (binding.order() != null) {
+            retire("an operator changed its hostnames or deleted an app");
+        }
+        if (calling || phase == Phase.OVER) {
+            return;
+        }
+        pause.cancel();
+        if (estate.roster().touched().getOrDefault(slot(), 0L) > readUnderEpoch) {
+            reread();
+        } else if (commits.isEmpty()) {
+            if (phase.compareTo(Phase.STOPPED) >= 0) {
+                release();
+            }
+        } else if (context.now().isBefore(commits.readyAt())) {
+            pause = context.at(commits.readyAt(), this::proceed);
+        } else if (estate.leaseRunning()) {
+            save();
+        }
+    }
+
+    /** The incarnation has ended, and kills the apps itself. */
+    void abandon() {
+        phase = Phase.OVER;
+        commits.fence();
+    }
+
+    private void retire(String cause) {
+        if (!isOpen()) {
+            return;
+        }
+        phase = Phase.RETIRING;
+        reason = "box %s handed it over: %s".formatted(estate.self().box(), cause);
+        estate.turns().remove(slot());
+        estate.closed(this);
+        estate.apps()
+                .retire(
+                        this,
+                        () -> context.scheduler().execute(() -> {
+                            if (phase == Phase.RETIRING) {
+                                phase = Phase.STOPPED;
+                                proceed();
+                            }
+                        }));
+    }
+
+    private void reread() {
+        calling = true;
+        readUnderEpoch = estate.roster().epoch();
+        Reading.object(context, Binding.key(slot()), this::found);
+    }
+
+    private void save() {
+        calling = true;
+        Binding next = binding.committing(commits.take(), context.uniqueId());
+        Pursuit.start(context, next.replacing(tag), Attempts.Urgency.COMMIT, outcome -> {
+            switch (outcome) {
+                case Pursuit.Landed landed -> {
+                    estate.reads().wrote(next);
+                    binding = next;
+                    tag = landed.tag();
+                    calling = false;
+                    commits.saved();
+                    proceed();
+                }
+                case Pursuit.Lost lost -> {
+                    commits.putBack(lost.mayHaveLanded());
+                    found(lost.current());
+                }
+            }
+        });
+    }
+
+    private void release() {
+        calling = true;
+        phase = Phase.RELEASING;
+        Binding next =
+                binding.released(context.uniqueId(), reason, estate.follower().storeNow());
+        Pursuit.start(context, next.replacing(tag), outcome -> {
+            switch (outcome) {
+                case Pursuit.Landed _ -> {
+                    estate.reads().wrote(next);
+                    released();
+                }
+                case Pursuit.Lost lost -> found(lost.current());
+            }
+        });
+    }
+
+    private void released() {
+        phase = Phase.OVER;
+        context.report(Event.RELEASED, "released slot %d at generation %d: %s".formatted(slot(), generation(), reason));
+        estate.over(this);
+    }
+
+    /** Someone else has written the binding: an operator, whose amendment is taken up, or a new owner. */
+    private void found(GetResult.@Nullable Found found) {
+        Binding current = estate.reads().check(slot(), found);
+        if (found != null
+                && current != null
+                && estate.self().equals(current.owner())
+                && current.generation() == generation()) {
+            binding = current;
+            tag = found.tag();
+            calling = false;
+            proceed();
+        } else if (phase == Phase.RELEASING) {
+            released();
+        } else {
+            context.report(
+                    Event.FENCED,
+                    "slot %d, generation %d, is no longer this box's; killing its apps"
+                            .formatted(slot(), generation()));
+            abandon();
+            estate.turns().remove(slot());
+            estate.closed(this);
+            estate.follower().poll();
+            estate.apps().kill(this, () -> context.scheduler().execute(() -> estate.over(this)));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package lamplighter.protocol.ownership;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Reconciles one incarnation with the roster: it claims the slots of which it is the heir, and hands over the rest. */
+public final class Holdings {
+    /** What the holdings need from their incarnation. */
+    public interface Host {
+        boolean leaseRunning();
+
+        /** The slot was claimed, closed or given up. */
+        void changed(int slot);
+    }
+
+    private static final Duration STUCK = Duration.ofSeconds(15);
+    private static final int MOST_BUSY_LISTED = 128;
+
+    private final Context context;
+    private final Scheduler agentsThread;
+    private final Owner self;
+    private final RosterFollower follower;
+    private final Apps apps;
+    private final Host host;
+    private final Turns turns;
+    private final SlotReads reads;
+    private final Estate estate = new Shared();
+    private final Map<Integer, Claim> claims = new TreeMap<>();
+    private final ConcurrentMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
+    private Roster reconciled;
+    private boolean emptying;
+
+    /** @param known the roster that the box knew before the one that admitted it */
+    public Holdings(
+            Context context,
+            Scheduler agentsThread,
+            Owner self,
+            RosterFollower follower,
+            Roster known,
+            Apps apps,
+            Host host) {
+        this.context = context;
+        this.agentsThread = agentsThread;
+        this.self = self;
+        this.follower = follower;
+        this.apps = apps;
+        this.host = host;
+        reconciled = known;
+        turns = new Turns(context, host::leaseRunning);
+        reads = new SlotReads(context, follower);
+    }
+
+    /** Any thread may ask. */
+    public @Nullable Holding get(int slot) {
+        return held.get(slot);
+    }
+
+    /** Any thread may ask. */
+    public Collection<Holding> all() {
+        return held.values();
+    }
+
+    public boolean isEmpty() {
+        return held.isEmpty() && claims.isEmpty();
+    }
+
+    /** Whether nothing is being claimed. */
+    public boolean isSettled() {
+        return claims.isEmpty();
+    }
+
+    /** Whether the bucket has long been giving no answer about a slot. */
+    public boolean isStuck() {
+        return claims.values().stream().anyMatch(claim -> claim.isCallingFor(STUCK));
+    }
+
+    public Beat.Load load() {
+        long digest = held.keySet().stream().mapToLong(Beat.Load::digestOf).sum();
+        return new Beat.Load(
+                held.size(),
+                digest,
+                held.keySet().stream()
+                        .filter(apps::isBusy)
+                        .limit(MOST_BUSY_LISTED)
+                        .toList());
+    }
+
+    public void reconcile() {
+        Roster roster = follower.roster();
+        turns.rosterMoved(reconciled, roster);
+        reconciled = roster;
+        List.copyOf(claims.values()).forEach(Claim::rosterChanged);
+        held.values().forEach(this::review);
+        int[] heirs = roster.heirs();
+        for (int slot = 0; slot < heirs.length; slot++) {
+            if (heirs[slot] == self.number()) {
+                claimIfDue(slot);
+            }
+        }
+    }
+
+    /** The lease runs again. */
+    public void resume() {
+        turns.wake();
+        held.values().forEach(Holding::proceed);
+    }
+
+    public void wanted(int slot) {
+        Claim claim = claims.get(slot);
+        if (claim != null) {
+            claim.wanted();
+        }
+    }
+
+    /** Hands everything over, whether or not it has another heir. */
+    public void empty() {
+        if (!emptying) {
+            emptying = true;
+            reconcile();
+        }
+    }
+
+    public void abandon() {
+        held.values().forEach(Holding::abandon);
+        held.clear();
+    }
+
+    private void review(Holding holding) {
+        if (!estate.shouldHold(holding.slot())) {
+            holding.handOver(() -> estate.shouldHold(holding.slot()) ? null : whyLeaving());
+        }
+        holding.proceed();
+    }
+
+    private String whyLeaving() {
+        Member member = follower.roster().member(self.number());
+        if (emptying || member == null) {
+            return "it was shutting down";
+        } else if (follower.roster().drained().contains(self.box())) {
+            return "it was drained";
+        }
+        return member.state() == BoxState.SERVING
+                ? "rebalancing"
+                : "it was " + member.state().text();
+    }
+
+    private void claimIfDue(int slot) {
+        if (estate.shouldHold(slot) && !held.containsKey(slot) && !claims.containsKey(slot) && !reads.isDamaged(slot)) {
+            claims.put(slot, new Claim(estate, slot, holding -> {
+                claims.remove(slot);
+                if (holding != null) {
+                    held.put(slot, holding);
+                    review(holding);
+                }
+                host.changed(slot);
+            }));
+        }
+    }
+
+    private final class Shared implements Estate {
+        @Override
+        public Context context() {
+            return context;
+        }
+
+        @Override
+        public Scheduler agentsThread() {
+            return agentsThread;
+        }
+
+        @Override
+        public Owner self() {
+            return self;
+        }
+
+        @Override
+        public RosterFollower follower() {
+            return follower;
+        }
+
+        @Override
+        public Apps apps() {
+            return apps;
+        }
+
+        @Override
+        public Turns turns() {
+            return turns;
+        }
+
+        @Override
+        public SlotReads reads() {
+            return reads;
+        }
+
+        @Override
+        public boolean leaseRunning() {
+            return host.leaseRunning();
+        }
+
+        @Override
+        public boolean shouldHold(int slot) {
+            int[] heirs = follower.roster().heirs();
+            return !emptying && slot < heirs.length && heirs[slot] == self.number();
+        }
+
+        @Override
+        public void closed(Holding holding) {
+            host.changed(holding.slot());
+        }
+
+        @Override
+        public void over(Holding holding) {
+            held.remove(holding.slot());
+            claimIfDue(holding.slot());
+            host.changed(holding.slot());
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package lamplighter.protocol.ownership;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Paces this box's part in a move of many slots, so that the whole fleet stays under the throttle and beats get through.
+ *
+ * <p>Every box sees in the roster how many slots have moved, and so works out the same time for the fleet to finish. It
+ * spreads its own turns at random over that time. One death is then claimed at once, and a lost pool at the spare rate.
+ */
+final class Turns {
+    private static final int REQUESTS_PER_CLAIM = 2;
+    private static final int MOST_UNDER_WAY = 256;
+    /** After a stall, no more than this much of the missed schedule is made up in one burst. */
+    private static final Duration CATCH_UP = Duration.ofMillis(50);
+
+    private final Context context;
+    private final BooleanSupplier mayRun;
+    private final LinkedHashMap<Integer, Consumer<Runnable>> waiting = new LinkedHashMap<>();
+    private LocalTick fleetDone = LocalTick.LONG_AGO;
+    private double spareRate = 1;
+    private @Nullable LocalTick nextTurn;
+    private boolean armed;
+    private int underWay;
+
+    Turns(Context context, BooleanSupplier mayRun) {
+        this.context = context;
+        this.mayRun = mayRun;
+    }
+
+    void rosterMoved(Roster before, Roster after) {
+        int moves = 0;
+        int releases = 0;
+        for (int slot = 0; slot < after.slots(); slot++) {
+            int was = slot < before.slots() ? before.heirs()[slot] : 0;
+            if (was != after.heirs()[slot]) {
+                moves++;
+                releases += after.member(was) == null ? 0 : 1;
+            }
+        }
+        int rosterReads = Math.min(moves, after.members().size());
+        spareRate = after.timings().spareRate();
+        fleetDone = fleetDone
+                .orLater(context.now())
+                .plus(Spans.ofSeconds((REQUESTS_PER_CLAIM * moves + releases + rosterReads) / spareRate));
+    }
+
+    /** @param work is handed a callback for when its requests are over */
+    void add(int slot, Consumer<Runnable> work) {
+        waiting.put(slot, work);
+        wake();
+    }
+
+    void remove(int slot) {
+        waiting.remove(slot);
+    }
+
+    /** Slots that requests are waiting for go first. */
+    void hurry(int slot) {
+        Consumer<Runnable> work = waiting.get(slot);
+        if (work != null) {
+            waiting.putFirst(slot, work);
+        }
+    }
+
+    void wake() {
+        if (!armed && !waiting.isEmpty()) {
+            armed = true;
+            context.scheduler().execute(this::run);
+        }
+    }
+
+    private void run() {
+        LocalTick now = context.now();
+        while (!waiting.isEmpty() && underWay < MOST_UNDER_WAY && mayRun.getAsBoolean()) {
+            LocalTick turn = nextTurn == null ? turnAfter(now) : nextTurn.orLater(now.minus(CATCH_UP));
+            if (now.isBefore(turn)) {
+                nextTurn = turn;
+                context.at(turn, this::run);
+                return;
+            }
+            underWay++;
+            waiting.pollFirstEntry().getValue().accept(() -> {
+                underWay--;
+                wake();
+            });
+            nextTurn = waiting.isEmpty() ? null : turnAfter(turn);
+        }
+        armed = false;
+    }
+
+    /** The earliest of as many random moments, between then and the fleet's finish, as there are turns waiting. */
+    private LocalTick turnAfter(LocalTick then) {
+        if (!then.isBefore(fleetDone)) {
+            return then.plus(Spans.ofSeconds(REQUESTS_PER_CLAIM / spareRate));
+        }
+        double share = 1 - StrictMath.pow(context.random().nextDouble(), 1.0 / waiting.size());
+        return then.plus(Spans.times(fleetDone.since(then), share));
+    }
+}

@@ -1,0 +1,95 @@
+package lamplighter.protocol.warden;
+
+import java.util.ArrayList;
+import java.util.TreeMap;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Departure;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what the warden has read into the roster's next members. Only the sealed leave (rule 8). */
+final class Census {
+    private final Context context;
+    private final Watch watch;
+
+    Census(Context context, Watch watch) {
+        this.context = context;
+        this.watch = watch;
+    }
+
+    Change take(Roster roster) {
+        var left = new ArrayList<Departure>();
+        var joined = new ArrayList<Member>();
+        var states = new TreeMap<Integer, BoxState>();
+        for (Sighting sighting : watch.sightings()) {
+            Sighting.Read read = sighting.read;
+            Beat beat = sighting.beat();
+            if (read == null || beat == null) {
+                continue;
+            }
+            Member member = watch.member(sighting.box);
+            String death = member == null ? null : causeOfDeath(sighting, read, beat, member);
+            if (member != null && death != null) {
+                left.add(new Departure(
+                        member.number(),
+                        member.box(),
+                        member.incarnation(),
+                        roster.epoch() + 1,
+                        watch.storeNow(),
+                        death));
+            }
+            if (beat.signal() != sighting.signal) {
+                continue;
+            }
+            if (member != null && death == null) {
+                if (beat.incarnation().equals(member.incarnation())
+                        && beat.state() != member.state()
+                        && beat.signal() != Beat.JOINING) {
+                    states.put(member.number(), beat.state());
+                }
+            } else if (beat.signal() == Beat.JOINING) {
+                // It was unsealed when read. It may have been admitted, sealed and dropped since, and must not return.
+                if (roster.mayHaveLeftSince(read.epoch(), beat.incarnation())) {
+                    readIfStale(sighting, read, roster);
+                } else {
+                    joined.add(new Member(
+                            roster.admissions() + joined.size() + 1,
+                            beat.incarnation(),
+                            roster.epoch() + 1,
+                            beat.profile(),
+                            beat.state()));
+                }
+            }
+        }
+        return Change.ofMembers(left, joined, states);
+    }
+
+    private void readIfStale(Sighting sighting, Sighting.Read read, Roster roster) {
+        if (read.epoch() < roster.epoch()) {
+            watch.read(sighting);
+        }
+    }
+
+    private @Nullable String causeOfDeath(Sighting sighting, Sighting.Read read, Beat beat, Member member) {
+        if (beat.incarnation().equals(member.incarnation())) {
+            return beat.isSealed() ? beat.cause() : null;
+        } else if (beat.follows().contains(member.incarnation())) {
+            return "it stopped, and its box started anew";
+        } else if (read.epoch() < member.admitted()) {
+            return null; // The read is older than the member.
+        }
+        // Its beat was deleted under it, and a twin took the name without a seal. It cannot beat, but may still serve.
+        if (!member.asOwner().equals(sighting.displaced)) {
+            sighting.displaced = member.asOwner();
+            sighting.displacedSince = read.at();
+        }
+        return context.elapsed(sighting.displacedSince, Timings.LONGEST_LEASE)
+                ? "its beat was lost, and its lease ran out"
+                : null;
+    }
+}

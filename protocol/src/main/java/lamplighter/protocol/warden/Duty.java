@@ -1,0 +1,140 @@
+package lamplighter.protocol.warden;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.membership.Heart;
+import lamplighter.protocol.placement.Wardens;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.witness.Withdrawals;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a box acts as a warden: while the roster ranks it as one, or because the wardens have fallen silent and
+ * it was the first to say so. Wardens hold no authority, so being wrong costs only requests.
+ */
+public final class Duty {
+    /** A volunteer stays for this long after its last write, so that rivals do not keep restarting the watch. */
+    private static final Duration VOLUNTEERS_TERM = Duration.ofSeconds(25);
+    /** After an outage the roster looks old to everyone. The wardens get this long to show that they are back. */
+    private static final Duration AFTER_OUTAGE = Duration.ofSeconds(3);
+
+    private static final Duration EMPTY_ROSTER_SILENT = Duration.ofSeconds(2);
+
+    private final Scope scope;
+    private final Context context;
+    private final RosterFollower follower;
+    private final String box;
+    private final String incarnation;
+    private final Heart heart;
+    private final Withdrawals withdrawals;
+    private final BooleanSupplier edgesExist;
+    private @Nullable Shift shift;
+    private long rankedEpoch;
+    private int rank = -1;
+    private LocalTick volunteeredAt = LocalTick.LONG_AGO;
+    private boolean volunteering;
+
+    public Duty(
+            Scope scope,
+            RosterFollower follower,
+            String box,
+            String incarnation,
+            Heart heart,
+            BooleanSupplier edgesExist) {
+        this.scope = scope;
+        this.context = scope.context();
+        this.follower = follower;
+        this.box = box;
+        this.incarnation = incarnation;
+        this.heart = heart;
+        this.edgesExist = edgesExist;
+        withdrawals = new Withdrawals(context);
+    }
+
+    public boolean isOn() {
+        return shift != null;
+    }
+
+    /** After each read of the roster. */
+    public void reconsider() {
+        Roster roster = follower.roster();
+        if (roster.epoch() != rankedEpoch) {
+            rankedEpoch = roster.epoch();
+            rank = Wardens.of(roster).stream().map(Member::incarnation).toList().indexOf(incarnation);
+            volunteeredAt = rank >= 0 ? LocalTick.LONG_AGO : volunteeredAt;
+        }
+
+        if (rank < 0 && shift != null && shift.wroteLast() && !context.elapsed(volunteeredAt, VOLUNTEERS_TERM)) {
+            volunteeredAt = context.now();
+        }
+        if (rank >= 0) {
+            work(rank);
+        } else if (!context.elapsed(volunteeredAt, VOLUNTEERS_TERM)) {
+            work(Wardens.COUNT);
+        } else {
+            rest();
+            volunteerIfSilent(roster);
+        }
+    }
+
+    public void withdrawn(String edge, ToBox.Withdrawal withdrawal) {
+        if (shift != null) {
+            withdrawals.add(edge, withdrawal);
+            shift.reviewSoon();
+        }
+    }
+
+    private void work(int atRank) {
+        if (shift == null) {
+            context.report(
+                    Event.WARDEN_ON_DUTY,
+                    atRank < Wardens.COUNT
+                            ? "on warden duty, at rank " + atRank
+                            : "on warden duty, since the wardens are silent");
+            shift = new Shift(context, follower, box, heart.grace(), withdrawals, edgesExist);
+            heart.onDuty(true);
+        }
+        shift.rank(atRank);
+    }
+
+    private void rest() {
+        if (shift != null) {
+            context.report(Event.WARDEN_OFF_DUTY, "off warden duty");
+            shift.end();
+            shift = null;
+            heart.onDuty(false);
+        }
+    }
+
+    /** The pulse is the election: of the boxes that notice together, one write lands. */
+    private void volunteerIfSilent(Roster roster) {
+        RosterHead head = requireNonNull(follower.head());
+        Duration patience = roster.members().isEmpty() ? EMPTY_ROSTER_SILENT : Timings.WARDENS_SILENT;
+        boolean neverKept = head.revision() == head.floor() + 1;
+        boolean silent = neverKept || follower.age().compareTo(patience) > 0;
+        if (silent
+                && !volunteering
+                && heart.hasBeaten()
+                && context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE)) {
+            volunteering = true;
+            follower.propose(head.pulsed(context.uniqueId()), scope.whileOpen((Boolean landed) -> {
+                volunteering = false;
+                if (landed) {
+                    volunteeredAt = context.now();
+                    reconsider();
+                }
+            }));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package lamplighter.protocol.warden;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.placement.Fitness;
+import lamplighter.protocol.placement.Levelling;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.LocalTick;
+
+/** Paces {@link Levelling}: a step a second, within a fifth of the spare budget, and none during a deploy. */
+final class Rebalancer {
+    private static final Duration STEP = Duration.ofSeconds(1);
+    /** In a deploy the boxes that come back empty are filled by the next to drain, so that each app moves once. */
+    private static final Duration AFTER_A_DRAIN = Duration.ofSeconds(12);
+
+    private static final Duration BUSY_LIST_GOOD_FOR = Duration.ofSeconds(5);
+    private static final double SHARE_OF_SPARE = 0.2;
+    private static final int REQUESTS_PER_MOVE = 5;
+
+    private final Context context;
+    private final Watch watch;
+    private LocalTick lastStep;
+    private LocalTick lastDrain = LocalTick.LONG_AGO;
+    private boolean levelling;
+
+    Rebalancer(Context context, Watch watch) {
+        this.context = context;
+        this.watch = watch;
+        lastStep = context.now();
+    }
+
+    void note(Change change) {
+        if (change.states() != null && change.states().containsValue(BoxState.DRAINING)) {
+            lastDrain = context.now();
+        }
+    }
+
+    /** The moves to make now, as pairs of a slot and its new heir's number. */
+    int[] step(Roster roster, Fitness fitness) {
+        boolean calm = context.elapsed(lastStep, STEP)
+                && context.elapsed(lastDrain, AFTER_A_DRAIN)
+                && !context.climate().throttling(context.now());
+        if (!roster.settings().rebalance() || !calm || !(levelling || Levelling.isNeeded(roster, fitness))) {
+            return new int[0];
+        }
+        int most = (int) Math.ceil(SHARE_OF_SPARE * roster.timings().spareRate() / REQUESTS_PER_MOVE);
+        List<Levelling.Transfer> transfers = Levelling.plan(roster, fitness, most);
+        levelling = !transfers.isEmpty();
+        var busy = new HashSet<Integer>();
+        var informed = new ArrayList<Levelling.Transfer>();
+        for (Levelling.Transfer transfer : transfers) {
+            Sighting giver = watch.of(transfer.from().box());
+            Sighting.Read read = giver.read;
+            if (read != null && read.beat() != null && !context.elapsed(read.at(), BUSY_LIST_GOOD_FOR)) {
+                busy.addAll(read.beat().load().busy());
+                informed.add(transfer);
+            } else {
+                watch.read(giver);
+            }
+        }
+        if (informed.isEmpty()) {
+            return new int[0];
+        }
+        lastStep = context.now();
+        context.report(Event.REBALANCING, "moving %d slots to boxes under their share".formatted(informed.size()));
+        return Levelling.heirs(roster, informed, busy);
+    }
+}

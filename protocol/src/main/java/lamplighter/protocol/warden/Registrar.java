@@ -1,0 +1,151 @@
+package lamplighter.protocol.warden;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.placement.Fitness;
+import lamplighter.protocol.placement.Placement;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the roster: joins, deaths and the heirs that follow from them, in batches, and a pulse when there are none. */
+final class Registrar {
+    /** A fleet that is starting gets its first slots once joins have paused for this long, or after the second span. */
+    private static final Duration JOINS_SETTLED = Duration.ofMillis(1500);
+
+    private static final Duration LONGEST_SETTLING = Duration.ofSeconds(15);
+    private static final Duration LEAST_GAP = Duration.ofMillis(50);
+    private static final Duration LONGEST_GAP = Duration.ofMillis(800);
+    /** With no change of members, placement is looked at again this often. */
+    private static final Duration PLACEMENT_PERIOD = Duration.ofSeconds(1);
+
+    private final Context context;
+    private final Scope scope;
+    private final RosterFollower follower;
+    private final Watch watch;
+    private final Census census;
+    private final Rebalancer rebalancer;
+    private final Archivist archivist;
+    private final BooleanSupplier edgesExist;
+    private final Runnable review;
+
+    private boolean writing;
+    private LocalTick nextWrite = LocalTick.LONG_AGO;
+    private String lastWrite = "";
+    private long epoch;
+    private LocalTick epochSince;
+    private LocalTick placedAt = LocalTick.LONG_AGO;
+    private LocalTick lastJoin;
+    private @Nullable LocalTick settlingSince;
+    private int admissions;
+
+    Registrar(Scope scope, RosterFollower follower, Watch watch, BooleanSupplier edgesExist, Runnable review) {
+        this.context = scope.context();
+        this.scope = scope;
+        this.follower = follower;
+        this.watch = watch;
+        this.edgesExist = edgesExist;
+        this.review = review;
+        census = new Census(context, watch);
+        rebalancer = new Rebalancer(context, watch);
+        archivist = new Archivist(context);
+        epochSince = context.now();
+        admissions = follower.roster().admissions();
+        lastJoin = follower.roster().members().isEmpty() ? context.now() : LocalTick.LONG_AGO;
+    }
+
+    /** Whether the last write of the roster was this warden's. */
+    boolean wroteLast() {
+        return requireNonNull(follower.head()).writes().getLast().equals(lastWrite);
+    }
+
+    /** @param rank this warden's, from 0; those behind the first leave it time to act */
+    void review(int rank) {
+        Roster roster = follower.roster();
+        noteEpoch(roster);
+        if (writing || context.now().isBefore(nextWrite)) {
+            return;
+        }
+        boolean leading = rank == 0 || wroteLast();
+        Change change = census.take(roster);
+        boolean placementDue = context.elapsed(placedAt, PLACEMENT_PERIOD)
+                && (leading || context.elapsed(epochSince, Duration.ofSeconds(rank)));
+        if (change.size() > 0 || placementDue) {
+            placedAt = context.now();
+            change = change.withHeirs(heirs(roster, change, leading));
+        }
+        RosterHead head = requireNonNull(follower.head());
+        if (change.size() > 0) {
+            write(head.with(change, context.uniqueId(), watch.storeNow()), change, roster);
+        } else if (follower.age().compareTo(Timings.PULSE.plusSeconds(leading ? 0 : 1 + rank)) >= 0) {
+            write(head.pulsed(context.uniqueId()), change, roster);
+        }
+        if (leading) {
+            archivist.review(head, roster, watch.storeNow());
+        }
+    }
+
+    private void noteEpoch(Roster roster) {
+        if (roster.epoch() != epoch) {
+            epoch = roster.epoch();
+            epochSince = context.now();
+            placedAt = LocalTick.LONG_AGO;
+            lastJoin = roster.admissions() == admissions ? lastJoin : context.now();
+            admissions = roster.admissions();
+        }
+    }
+
+    private int[] heirs(Roster roster, Change members, boolean leading) {
+        Roster next = members.size() == 0 ? roster : roster.next(members);
+        if (isSettling(next)) {
+            return new int[0];
+        }
+        Timings timings = next.timings();
+        Fitness fitness = Fitness.of(next, member -> watch.isOverdue(member, timings), edgesExist.getAsBoolean());
+        int[] heirs = Placement.heirs(next, fitness);
+        rebalancer.note(members);
+        return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
+    }
+
+    /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */
+    private boolean isSettling(Roster next) {
+        if (next.slots() == 0 || next.heirs()[0] != 0) {
+            return false;
+        }
+        settlingSince = settlingSince == null ? context.now() : settlingSince;
+        boolean joining = next.admissions() != admissions || !context.elapsed(lastJoin, JOINS_SETTLED);
+        return joining && !context.elapsed(settlingSince, LONGEST_SETTLING);
+    }
+
+    private void write(RosterHead next, Change change, Roster before) {
+        writing = true;
+        lastWrite = next.writes().getLast();
+        follower.propose(archivist.trimmed(next, watch.storeNow()), scope.whileOpen((Boolean landed) -> {
+            writing = false;
+            placedAt = LocalTick.LONG_AGO;
+            // Each epoch sends its heirs to read the roster, so a large change is followed by a longer batch.
+            Duration gap = Spans.min(
+                    LONGEST_GAP,
+                    Spans.max(
+                            LEAST_GAP,
+                            Spans.ofSeconds(change.size() / before.timings().spareRate())));
+            nextWrite = landed ? context.now().plus(gap) : LocalTick.LONG_AGO;
+            if (!landed) {
+                context.report(Event.ROSTER_CONTENDED, "another node wrote the roster first");
+            } else if (change.size() > 0) {
+                context.report(Event.ROSTER_WRITTEN, "epoch %d: %s".formatted(next.epoch(), change.summary()));
+            }
+            context.at(nextWrite, review);
+        }));
+    }
+}

@@ -1,0 +1,151 @@
+package lamplighter.protocol.warden;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.membership.Grace;
+import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.witness.Withdrawals;
+import org.jspecify.annotations.Nullable;
+
+/** Seals the beats that have fallen silent (rules 5 and 6), and reads those that have news for the roster. */
+final class Sealer {
+    /** A beat whose signal stays at odds with the roster is read again no more often than this. */
+    private static final Duration REREAD = Duration.ofSeconds(3);
+
+    private final Context context;
+    private final Watch watch;
+    private final Grace grace;
+    private final Withdrawals withdrawals;
+    private final String self;
+
+    Sealer(Context context, Watch watch, Grace grace, Withdrawals withdrawals, String self) {
+        this.context = context;
+        this.watch = watch;
+        this.grace = grace;
+        this.withdrawals = withdrawals;
+        this.self = self;
+    }
+
+    /**
+     * @param deference how long to leave the work to a warden of higher rank
+     * @return the next moment at which a watch will be complete
+     */
+    LocalTick review(Timings timings, Duration deference) {
+        LocalTick now = context.now();
+        Duration usualLease = timings.lease();
+        LocalTick next = now.plus(usualLease);
+        for (Sighting sighting : watch.sightings()) {
+            if (sighting.busy) {
+                continue;
+            }
+            Member member = watch.member(sighting.box);
+            if (hasNews(sighting, member)) {
+                if (context.elapsed(sighting.signalSince, deference)) {
+                    watch.read(sighting);
+                }
+                continue;
+            }
+            Silence silence = sighting.silence;
+            Beat beat = sighting.isRead() ? sighting.beat() : null;
+            if (member != null && beat == null && sighting.isRead()) {
+                sealUnreadable(sighting, member);
+            } else if (silence != null && !Beat.signalsSeal(sighting.signal) && !sighting.box.equals(self)) {
+                Withdrawals.Notice notice = withdrawals.against(sighting.box, beat);
+                Duration lease = notice != null ? notice.lease() : beat != null ? beat.lease() : usualLease;
+                LocalTick due = silence.since().plus(lease);
+                due = (notice == null ? due : due.orLater(notice.at())).plus(deference);
+                if (now.isBefore(due)) {
+                    next = next.orEarlier(due);
+                } else if (silence.outlasts(lease, watch.storeNow(), now)
+                        && hadItsChance(silence, lease, notice, timings)) {
+                    seal(sighting, beat, lease, notice != null);
+                }
+            }
+        }
+        return next;
+    }
+
+    private boolean hasNews(Sighting sighting, @Nullable Member member) {
+        boolean asExpected = member == null
+                ? Beat.signalsSeal(sighting.signal) || sighting.signal == Sighting.ABSENT
+                : sighting.signal == member.state().signal();
+        Sighting.Read read = sighting.read;
+        if (asExpected) {
+            return false;
+        } else if (read == null || (member != null && read.epoch() < member.admitted() && !holds(read, member))) {
+            return true;
+        }
+        boolean sameSignal = read.beat() != null && read.beat().signal() == sighting.signal;
+        return !sighting.isRead() && (!sameSignal || context.elapsed(read.at(), REREAD));
+    }
+
+    private static boolean holds(Sighting.Read read, Member member) {
+        return read.beat() != null && read.beat().incarnation().equals(member.incarnation());
+    }
+
+    /** Whether the bucket has worked for long enough since the box's next beat fell due. */
+    private boolean hadItsChance(
+            Silence silence, Duration lease, Withdrawals.@Nullable Notice notice, Timings timings) {
+        return notice != null
+                ? grace.workedFor(Withdrawals.GRACE, notice.at().minus(lease).plus(Withdrawals.NOTICED_WITHIN))
+                : grace.workedFor(timings.grace(), silence.since().plus(Timings.beatPeriod(lease, false)));
+    }
+
+    private void seal(Sighting sighting, @Nullable Beat beat, Duration lease, boolean witnessed) {
+        if (beat == null) {
+            if (!sighting.isRead()) {
+                watch.read(sighting); // Only the body says which lease it stated.
+            }
+            return;
+        }
+        String cause = beat.state() == BoxState.EVICTED
+                ? "evicted: " + beat.cause()
+                : (witnessed ? "its witness heard nothing for %s" : "silent for its lease of %s")
+                        .formatted(Spans.text(lease));
+        watch.rewrite(
+                sighting,
+                beat.sealed(context.uniqueId(), cause, beat.state() != BoxState.EVICTED),
+                () -> context.report(
+                        witnessed ? Event.SEALED_BY_WITNESS : Event.SEALED,
+                        "sealed incarnation %s of %s: %s".formatted(beat.incarnation(), sighting.box, cause)));
+    }
+
+    /** A member's beat is missing or corrupt, so nothing says which lease it stated. The longest is waited out. */
+    private void sealUnreadable(Sighting sighting, Member member) {
+        Sighting.Read read = requireNonNull(sighting.read);
+        if (read.epoch() < member.admitted()) {
+            watch.read(sighting);
+        } else if (context.elapsed(read.at(), Timings.LONGEST_LEASE)) {
+            String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
+            var stand = new Beat(
+                    member.incarnation(),
+                    0,
+                    member.profile(),
+                    member.state(),
+                    Timings.LONGEST_LEASE.toMillis(),
+                    member.admitted(),
+                    List.of(),
+                    0,
+                    0,
+                    Beat.Load.NONE,
+                    null,
+                    null);
+            watch.rewrite(
+                    sighting,
+                    stand.sealed(context.uniqueId(), cause, false),
+                    () -> context.report(
+                            Event.SEALED_UNREADABLE,
+                            "sealed incarnation %s of %s: %s".formatted(member.incarnation(), member.box(), cause)));
+        }
+    }
+}

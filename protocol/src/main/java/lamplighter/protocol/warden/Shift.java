@@ -1,0 +1,94 @@
+package lamplighter.protocol.warden;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.membership.Grace;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.witness.Withdrawals;
+
+/** One spell of warden duty: sweeps the beats, and after each piece of news lets the sealer and the registrar act. */
+final class Shift {
+    private static final Duration LEADERS_SWEEP = Duration.ofMillis(250);
+    private static final Duration BACKUPS_SWEEP = Duration.ofMillis(500);
+    private static final Duration DEFERENCE_PER_RANK = Duration.ofMillis(400);
+    /** News that arrives together is judged together. */
+    private static final Duration GATHER = Duration.ofMillis(3);
+
+    private final Scope scope;
+    private final Context context;
+    private final RosterFollower follower;
+    private final Watch watch;
+    private final Sealer sealer;
+    private final Registrar registrar;
+    private int rank;
+    private boolean swept;
+    private boolean reviewQueued;
+    private Scheduler.Timer alarm = Scheduler.Timer.NONE;
+
+    Shift(
+            Context outer,
+            RosterFollower follower,
+            String self,
+            Grace grace,
+            Withdrawals withdrawals,
+            BooleanSupplier edgesExist) {
+        scope = new Scope(outer);
+        context = scope.context();
+        this.follower = follower;
+        watch = new Watch(context, follower, this::reviewSoon);
+        sealer = new Sealer(context, watch, grace, withdrawals, self);
+        registrar = new Registrar(scope, follower, watch, edgesExist, this::reviewSoon);
+        context.scheduler().execute(this::sweep);
+    }
+
+    void rank(int newRank) {
+        rank = newRank;
+        reviewSoon();
+    }
+
+    boolean wroteLast() {
+        return registrar.wroteLast();
+    }
+
+    void end() {
+        scope.close();
+    }
+
+    void reviewSoon() {
+        if (!reviewQueued) {
+            reviewQueued = true;
+            context.after(GATHER, this::review);
+        }
+    }
+
+    private boolean leads() {
+        return rank == 0 || wroteLast();
+    }
+
+    private void sweep() {
+        LocalTick began = context.now();
+        follower.poll();
+        watch.sweep(() -> {
+            swept = true;
+            if (leads()) {
+                Collector.collect(context, watch);
+            }
+            context.at(began.plus(leads() ? LEADERS_SWEEP : BACKUPS_SWEEP), this::sweep);
+        });
+    }
+
+    private void review() {
+        reviewQueued = false;
+        Duration deference = leads() ? Duration.ZERO : DEFERENCE_PER_RANK.multipliedBy(rank);
+        LocalTick next = sealer.review(follower.roster().timings(), deference);
+        alarm.cancel();
+        alarm = context.at(next, this::reviewSoon);
+        if (swept) {
+            registrar.review(rank);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package lamplighter.protocol.warden;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the beats, and reads or rewrites single ones, keeping a {@link Sighting} of each name. */
+final class Watch {
+    private static final int MOST_CALLS = 96;
+
+    private final Context context;
+    private final RosterFollower follower;
+    private final Runnable learnt;
+    private final Map<String, Sighting> sightings = new LinkedHashMap<>();
+    private final Map<String, Member> members = new HashMap<>();
+    private long indexedEpoch;
+    private StoreTime storeNow = new StoreTime(0);
+    private int calls;
+
+    /** @param learnt runs after each page, read and write */
+    Watch(Context context, RosterFollower follower, Runnable learnt) {
+        this.context = context;
+        this.follower = follower;
+        this.learnt = learnt;
+    }
+
+    Collection<Sighting> sightings() {
+        return sightings.values();
+    }
+
+    Sighting of(String box) {
+        return sightings.computeIfAbsent(box, _ -> new Sighting(box, context.now()));
+    }
+
+    @Nullable
+    Member member(String box) {
+        if (follower.roster().epoch() != indexedEpoch) {
+            indexedEpoch = follower.roster().epoch();
+            members.clear();
+            follower.roster().members().forEach(member -> members.put(member.box(), member));
+        }
+
+        return members.get(box);
+    }
+
+    /** The store's clock in its latest reply. */
+    StoreTime storeNow() {
+        return storeNow;
+    }
+
+    /** Whether the member's beat is later than a live box's should be. */
+    boolean isOverdue(Member member, Timings timings) {
+        Silence silence = of(member.box()).silence;
+        Duration due = Timings.beatPeriod(timings.lease(), context.climate().throttling(context.now()))
+                .plusSeconds(1);
+        // The stamp speaks for a warden that has only just begun to watch.
+        return silence != null
+                && (context.elapsed(silence.since(), due)
+                        || storeNow.since(silence.stamped()).compareTo(due.plusSeconds(2)) > 0);
+    }
+
+    void sweep(Runnable done) {
+        LocalTick began = context.now();
+        Reading.list(context, Beat.PREFIX, page -> {
+            LocalTick now = context.now();
+            storeNow = page.now();
+            for (ListResult.Entry entry : page.entries()) {
+                Sighting sighting = of(entry.key().substring(Beat.PREFIX.length()));
+                if (!began.isBefore(sighting.asOf)) {
+                    sighting.asOf = began;
+                    sighting.saw(entry.tag(), entry.modified(), Beat.signalOfSize(entry.size()), now);
+                }
+            }
+            if (page.continuation() == null) {
+                noteAbsences(began, now);
+                done.run();
+            }
+            learnt.run();
+        });
+    }
+
+    void read(Sighting sighting) {
+        if (!begin(sighting)) {
+            return;
+        }
+        long epoch = follower.roster().epoch();
+        Reading.object(context, Beat.key(sighting.box), found -> {
+            record(sighting, found, epoch);
+            end(sighting);
+        });
+    }
+
+    /** Writes over the version last read, and on no other (rule 2). */
+    void rewrite(Sighting sighting, Beat next, Runnable landed) {
+        if (!begin(sighting)) {
+            return;
+        }
+        long epoch = follower.roster().epoch();
+        Pursuit.start(context, next.replacing(requireNonNull(sighting.read).tag()), outcome -> {
+            switch (outcome) {
+                case Pursuit.Landed(ETag tag, StoreTime at) -> {
+                    sighting.asOf = context.now();
+                    sighting.saw(tag, at, next.signal(), context.now());
+                    sighting.read = new Sighting.Read(next, tag, epoch, context.now());
+                    landed.run();
+                }
+                case Pursuit.Lost lost -> {
+                    context.report(
+                            Event.SEAL_LOST,
+                            "the beat of " + sighting.box + " changed before it could be "
+                                    + next.state().text());
+                    record(sighting, lost.current(), epoch);
+                }
+            }
+            end(sighting);
+        });
+    }
+
+    private void record(Sighting sighting, GetResult.@Nullable Found found, long epoch) {
+        LocalTick now = context.now();
+        sighting.asOf = now;
+        if (found == null) {
+            sighting.sawNothing(now);
+            sighting.read = new Sighting.Read(null, null, epoch, now);
+        } else {
+            storeNow = found.now();
+            sighting.saw(found.tag(), found.modified(), Beat.signalOfSize(found.body().length), now);
+            Beat beat = Beat.decode(found.body())
+                    .filter(read -> read.profile().box().equals(sighting.box))
+                    .orElse(null);
+            sighting.read = new Sighting.Read(beat, found.tag(), epoch, now);
+        }
+    }
+
+    private void noteAbsences(LocalTick sweepBegan, LocalTick now) {
+        follower.roster().members().forEach(member -> of(member.box()));
+        sightings.values().removeIf(sighting -> {
+            if (!sighting.asOf.isBefore(sweepBegan) || sighting.busy) {
+                return false;
+            }
+            sighting.sawNothing(now);
+            return member(sighting.box) == null;
+        });
+    }
+
+    private boolean begin(Sighting sighting) {
+        if (sighting.busy || calls >= MOST_CALLS) {
+            return false;
+        }
+        sighting.busy = true;
+        calls++;
+        return true;
+    }
+
+    private void end(Sighting sighting) {
+        sighting.busy = false;
+        calls--;
+        learnt.run();
+    }
+}
