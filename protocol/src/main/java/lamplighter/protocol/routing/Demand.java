@@ -1,0 +1,62 @@
+package lamplighter.protocol.routing;
+
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/** The slots that requests have lately found dark. Their heirs are told, and claim them before any sleeping slot. */
+final class Demand {
+    private static final Duration REMEMBERED = Duration.ofSeconds(3);
+    private static final Duration TELL_AGAIN = Duration.ofMillis(500);
+
+    private static final class Want {
+        LocalTick asked = LocalTick.LONG_AGO;
+        LocalTick told = LocalTick.LONG_AGO;
+
+        @Nullable
+        Contact toldWhom;
+    }
+
+    private final Context context;
+    private final Routes routes;
+    private final Fleet fleet;
+    private final Set<Integer> fresh = new ConcurrentSkipListSet<>();
+    private final Map<Integer, Want> wants = new LinkedHashMap<>();
+
+    Demand(Context context, Routes routes, Fleet fleet) {
+        this.context = context;
+        this.routes = routes;
+        this.fleet = fleet;
+    }
+
+    /** Any thread may call. */
+    void note(int slot) {
+        fresh.add(slot);
+    }
+
+    void passOn(Roster roster) {
+        LocalTick now = context.now();
+        for (Iterator<Integer> slots = fresh.iterator(); slots.hasNext(); slots.remove()) {
+            wants.computeIfAbsent(slots.next(), _ -> new Want()).asked = now;
+        }
+        wants.values().removeIf(want -> want.asked.plus(REMEMBERED).isBefore(now));
+        wants.forEach((slot, want) -> {
+            Routes.Route route = routes.get(slot);
+            Contact heir = route != null && route.hasHolder() ? null : fleet.contact(roster.heir(slot));
+            if (heir != null
+                    && (!heir.equals(want.toldWhom)
+                            || want.told.plus(TELL_AGAIN).isBefore(now))) {
+                want.told = now;
+                heir.want(slot, roster.epoch());
+            }
+            want.toldWhom = heir;
+        });
+    }
+}

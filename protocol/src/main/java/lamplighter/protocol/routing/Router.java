@@ -1,0 +1,306 @@
+package lamplighter.protocol.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.catalog.CatalogFollower;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where an edge sends each request, and refuses rather than guesses (rule 12).
+ *
+ * <p>The catalog gives the hostname's slot. The slot's owner, its generation and its lease come from the boxes' own word,
+ * so an edge reads no binding, however many slots move. A request waits only through a handover, an outage of the bucket
+ * or the edge's own start. An orphan's is refused, and its heir is told that the slot is wanted.
+ */
+public final class Router {
+    /** Called on the protocol thread. */
+    public interface Listener {
+        /** The box is gone, or cannot be heard and has no lease that this edge knows of. Close its connections. */
+        void abandon(Member member);
+
+        /** The slot has a new owner or generation, or has lost its owner. */
+        void changed(int slot);
+
+        void catalogChanged();
+    }
+
+    /** A slot with no live owner that this edge knows of. */
+    public record Dark(int slot, Refusal reason, Duration lasted) {}
+
+    private static final Duration POLL = Duration.ofMillis(400);
+    private static final Duration TICK = Duration.ofMillis(100);
+    private static final Duration GATHER = Duration.ofMillis(2);
+    private static final Duration REPUBLISH = Duration.ofSeconds(30);
+    /** A roster read that has taken this long means that the bucket is away. */
+    private static final Duration BUCKET_AWAY = Duration.ofMillis(1200);
+    /** After it returns, boxes get this long to resume. */
+    private static final Duration BOXES_RESUME = Duration.ofSeconds(6);
+    /** A released slot that nobody has claimed for this long is an orphan. */
+    private static final Duration HANDOVER = Duration.ofSeconds(8);
+    /** A box that left with nothing in hand may still have replies on their way to slow clients. */
+    private static final Duration LAST_REPLIES = Duration.ofSeconds(30);
+
+    private final Context context;
+    private final EdgeProfile profile;
+    private final Listener listener;
+    private final RosterFollower follower;
+    private final CatalogFollower catalog;
+    private final Routes routes;
+    private final Fleet fleet;
+    private final Demand demand;
+    private final Waiters waiters;
+    private final LocalTick started;
+    private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
+    private volatile boolean published;
+    private boolean publishing;
+    private boolean reviewQueued;
+
+    public Router(Context context, EdgeProfile profile, Links links, Listener listener) {
+        this.context = context;
+        this.profile = profile;
+        this.listener = listener;
+        started = context.now();
+        follower = new RosterFollower(context, this::rosterChanged);
+        catalog = new CatalogFollower(context, () -> {
+            listener.catalogChanged();
+            reviewSoon();
+        });
+        routes = new Routes(slot -> {
+            listener.changed(slot);
+            reviewSoon();
+        });
+        String run = profile.name() + "/" + context.uniqueId();
+        var hearing = new Hearing();
+        fleet = new Fleet(
+                context,
+                member -> new Contact(
+                        context, member, links, new ToBox.Hello(member.incarnation(), run, profile.pool()), hearing),
+                this::left);
+        demand = new Demand(context, routes, fleet);
+        waiters = new Waiters(context, this::route);
+    }
+
+    public void start() {
+        catalog.start();
+        poll();
+        tick();
+    }
+
+    /** Any thread may ask. The hostname is normalised. */
+    public Decision route(String hostname) {
+        long version = catalog.version(); // Before the lookup: the row is then at least this new.
+        if (damage() != null) {
+            return new Decision.Refuse(Refusal.DAMAGED);
+        } else if (version < 0 || !published) {
+            return new Decision.Hold(Refusal.STARTING);
+        }
+        Row row = catalog.lookup(hostname);
+        if (row == null) {
+            return new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
+        }
+        Routes.Route route = routes.get(row.slot());
+        Decision obstacle = obstacle(row.slot(), route);
+        if (obstacle != null || route == null) {
+            demand.note(row.slot());
+            return requireNonNull(obstacle);
+        } else if (route.generation() <= row.floor()) {
+            return new Decision.Hold(Refusal.MOVING); // The hostname had this generation under another app (rule 10).
+        } else if (version < route.catalog()) {
+            return new Decision.Hold(Refusal.STALE_CATALOG);
+        }
+        return new Decision.Forward(
+                hostname, row.app(), row.slot(), route.contact().member, route.generation(), version);
+    }
+
+    /**
+     * Runs the retry, on the protocol thread, once the hostname's decision is no longer the one given, or after about a
+     * second. For a {@link Decision.Hold}, or a {@link Decision.Forward} that the box refused. Any thread may call.
+     */
+    public void await(String hostname, Decision decision, Runnable retry) {
+        context.scheduler().execute(() -> waiters.add(hostname, decision, retry));
+    }
+
+    /** Any thread may ask. */
+    public Roster roster() {
+        return follower.roster();
+    }
+
+    public CatalogFollower catalog() {
+        return catalog;
+    }
+
+    /** Why nothing is served, or null. Any thread may ask. */
+    public @Nullable String damage() {
+        String damage = follower.damage();
+        return damage != null ? damage : catalog.damage();
+    }
+
+    /** Whether the edge has what it needs to route. An outage of the bucket does not undo that. Any thread may ask. */
+    public boolean isReady() {
+        return published && catalog.version() >= 0 && damage() == null;
+    }
+
+    /** Any thread may ask. */
+    public boolean isBucketAway() {
+        return context.now().isBefore(holdForBucketUntil);
+    }
+
+    /** How long the member's lease runs, by its own word. Any thread may ask. */
+    public Duration leaseLeft(Member member) {
+        Contact contact = fleet.contact(member);
+        LocalTick now = context.now();
+        return contact == null
+                ? Duration.ZERO
+                : contact.leaseUntil().orLater(now).since(now);
+    }
+
+    /** Any thread may ask. It looks at every slot. */
+    public List<Dark> dark() {
+        var dark = new ArrayList<Dark>();
+        for (int slot = 0; slot < roster().slots(); slot++) {
+            Routes.Route route = routes.get(slot);
+            Refusal reason = switch (obstacle(slot, route)) {
+                case Decision.Refuse refuse -> refuse.refusal();
+                case Decision.Hold hold -> hold.refusal();
+                case null, default -> null;
+            };
+            if (reason != null) {
+                LocalTick since = route == null
+                        ? started
+                        : route.standing() == Routes.Standing.HELD
+                                ? route.contact().leaseUntil().orLater(route.since())
+                                : route.since();
+                dark.add(new Dark(slot, reason, context.now().since(since)));
+            }
+        }
+        return dark;
+    }
+
+    /** Why the slot cannot be forwarded to, or null if it can. */
+    private @Nullable Decision obstacle(int slot, Routes.@Nullable Route route) {
+        if (route == null) {
+            Member heir = roster().heir(slot);
+            Contact contact = fleet.contact(heir);
+            boolean yetToAsk = heir != null && (contact == null || !contact.hasAnswered());
+            return yetToAsk ? new Decision.Hold(Refusal.STARTING) : new Decision.Refuse(Refusal.NO_OWNER);
+        }
+        boolean leaseRuns = context.now().isBefore(route.contact().leaseUntil());
+        return switch (route.standing()) {
+            case HELD -> leaseRuns ? null : unlessBucketAway(Refusal.BOX_SILENT);
+            case LEAVING -> leaseRuns ? new Decision.Hold(Refusal.MOVING) : unlessBucketAway(Refusal.BOX_SILENT);
+            case RELEASED ->
+                context.elapsed(route.since(), HANDOVER)
+                        ? unlessBucketAway(Refusal.NO_OWNER)
+                        : new Decision.Hold(Refusal.MOVING);
+            case ORPHANED -> new Decision.Refuse(Refusal.NO_OWNER);
+        };
+    }
+
+    private Decision unlessBucketAway(Refusal refusal) {
+        return isBucketAway() ? new Decision.Hold(Refusal.BUCKET_AWAY) : new Decision.Refuse(refusal);
+    }
+
+    private void poll() {
+        follower.poll();
+        context.after(POLL, this::poll);
+    }
+
+    private void tick() {
+        if (follower.unanswered().compareTo(BUCKET_AWAY) > 0) {
+            holdForBucketUntil = context.now().plus(BOXES_RESUME);
+        }
+        review();
+        context.after(TICK, this::tick);
+    }
+
+    private void reviewSoon() {
+        if (!reviewQueued) {
+            reviewQueued = true;
+            context.after(GATHER, () -> {
+                reviewQueued = false;
+                review();
+            });
+        }
+    }
+
+    private void review() {
+        waiters.review();
+        if (published) {
+            demand.passOn(roster());
+        }
+    }
+
+    private void rosterChanged() {
+        if (follower.damage() != null && roster().halt() == null) {
+            return;
+        } else if (published) {
+            fleet.follow(roster());
+            demand.passOn(roster());
+        } else if (!publishing) {
+            publishing = true;
+            publish();
+        }
+    }
+
+    /** Boxes accept this edge only once its key is in the bucket. A restored bucket may have lost it again. */
+    private void publish() {
+        EdgeDirectory.publish(context, profile, () -> {
+            if (!published) {
+                published = true;
+                rosterChanged();
+            }
+            context.after(REPUBLISH, this::publish);
+        });
+    }
+
+    private void left(Contact contact) {
+        if (routes.memberLeft(contact, context.now())) {
+            abandon(contact.member, "it has left the roster");
+        } else {
+            context.after(LAST_REPLIES, () -> listener.abandon(contact.member));
+        }
+    }
+
+    private void abandon(Member member, String why) {
+        context.report(
+                Event.BOX_ABANDONED,
+                "closing the connections to %s, incarnation %s: %s".formatted(member.box(), member.incarnation(), why));
+        listener.abandon(member);
+    }
+
+    private final class Hearing implements Contact.Hearer {
+        @Override
+        public void heard(Contact contact, ToEdge.Word word, boolean first) {
+            routes.learn(contact, word, first, context.now());
+            follower.reach(word.epoch(), () -> {});
+            if (!waiters.isEmpty() && !isBucketAway()) {
+                reviewSoon();
+            }
+        }
+
+        @Override
+        public void withdrew(ToBox.Withdrawal withdrawal) {
+            fleet.tellWardens(withdrawal);
+        }
+
+        @Override
+        public void lost(Contact contact) {
+            listener.abandon(contact.member);
+        }
+    }
+}

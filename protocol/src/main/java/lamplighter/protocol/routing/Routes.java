@@ -1,0 +1,90 @@
+package lamplighter.protocol.routing;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/** Which box holds each slot, as the boxes themselves have said. A generation here never falls. Any thread may read. */
+final class Routes {
+    enum Standing {
+        HELD,
+        /** Its owner has stopped admitting requests, and will release it. */
+        LEAVING,
+        RELEASED,
+        /** Its owner has left the roster without releasing it. */
+        ORPHANED
+    }
+
+    /** @param since when it came to stand so */
+    record Route(Contact contact, long generation, long catalog, Standing standing, LocalTick since) {
+        Route standing(Standing next, LocalTick now) {
+            return new Route(contact, generation, catalog, next, now);
+        }
+
+        boolean hasHolder() {
+            return standing == Standing.HELD || standing == Standing.LEAVING;
+        }
+    }
+
+    private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+    private final Map<Contact, Set<Integer>> slotsOf = new HashMap<>();
+    private final IntConsumer changed;
+
+    Routes(IntConsumer changed) {
+        this.changed = changed;
+    }
+
+    @Nullable
+    Route get(int slot) {
+        return routes.get(slot);
+    }
+
+    void learn(Contact contact, ToEdge.Word word, boolean complete, LocalTick now) {
+        Set<Integer> slots = slotsOf.computeIfAbsent(contact, _ -> new TreeSet<>());
+        var dropped = new TreeSet<>(complete ? slots : word.dropped());
+        for (ToEdge.Held held : word.held()) {
+            dropped.remove(held.slot());
+            Route known = routes.get(held.slot());
+            Standing standing = held.leaving() ? Standing.LEAVING : Standing.HELD;
+            // Words from two boxes can arrive in either order.
+            boolean newer = known == null || held.generation() > known.generation();
+            if (newer
+                    || (known != null
+                            && known.contact().equals(contact)
+                            && known.standing().compareTo(standing) < 0)) {
+                slots.add(held.slot());
+                put(held.slot(), new Route(contact, held.generation(), held.catalog(), standing, now));
+            }
+        }
+        for (int slot : dropped) {
+            slots.remove(slot);
+            end(slot, contact, Standing.RELEASED, now);
+        }
+    }
+
+    /** Returns whether it left holding anything. */
+    boolean memberLeft(Contact contact, LocalTick now) {
+        Set<Integer> slots = Objects.requireNonNullElse(slotsOf.remove(contact), Set.of());
+        slots.forEach(slot -> end(slot, contact, Standing.ORPHANED, now));
+        return !slots.isEmpty();
+    }
+
+    private void end(int slot, Contact contact, Standing standing, LocalTick now) {
+        Route route = routes.get(slot);
+        if (route != null && route.contact().equals(contact) && route.hasHolder()) {
+            put(slot, route.standing(standing, now));
+        }
+    }
+
+    private void put(int slot, Route route) {
+        routes.put(slot, route);
+        changed.accept(slot);
+    }
+}
