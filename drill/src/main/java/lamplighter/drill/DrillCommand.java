@@ -1,0 +1,142 @@
+package lamplighter.drill;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import lamplighter.drill.fleet.DrillFailure;
+import lamplighter.drill.fleet.Layout;
+import lamplighter.drill.record.RecordDir;
+import lamplighter.drill.report.Report;
+import lamplighter.drill.run.AttachedDrill;
+import lamplighter.drill.run.LocalDrill;
+import lamplighter.drill.scenario.Attachment;
+import lamplighter.drill.scenario.BadInput;
+import lamplighter.drill.scenario.Scenario;
+import lamplighter.drill.scenario.ScenarioReader;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code lamplighter drill}: runs a scenario on real processes, and judges what happened. */
+@Command(
+        name = "drill",
+        header = "Run a scenario of faults on real processes, and check each promise.",
+        description = "Writes the record, report.json and timeline.svg into DIR, and exits 1 if a promise is broken.",
+        footer = {"%nExample:", "  lamplighter drill scenarios/small.json --out out/small"})
+public final class DrillCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "SCENARIO.json", arity = "0..1", description = "See scenarios/ and docs/drills.md.")
+    private @Nullable Path scenarioFile;
+
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            required = true,
+            description = "Where the record goes. An earlier drill's record there is replaced.")
+    private Path out;
+
+    @Option(names = "--seed", paramLabel = "N|fresh", description = "Replaces the scenario's seed.")
+    private @Nullable String seed;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting, as for `cluster set`. Repeatable.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--app-command",
+            paramLabel = "PROGRAM",
+            description = "Run real apps, which must answer as the demo app does.")
+    private @Nullable Path appCommand;
+
+    @Option(
+            names = "--boxes-per-process",
+            paramLabel = "N",
+            description = "Default: 1, unless the fleet is too big for this machine.")
+    private @Nullable Integer boxesPerProcess;
+
+    @Option(
+            names = "--attach",
+            paramLabel = "FILE",
+            description = "Instead of a scenario: record a running fleet that someone else faults. Then run `check`.")
+    private @Nullable Path attachFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        PrintWriter err = spec.commandLine().getErr();
+        var dir = new RecordDir(out.toAbsolutePath());
+        try {
+            if (scenarioFile != null && attachFile == null) {
+                return runScenario(ScenarioReader.read(scenarioFile), dir, err);
+            } else if (attachFile != null && scenarioFile == null) {
+                return attach(Attachment.read(attachFile), dir, err);
+            }
+            throw new BadInput("give either a scenario file or --attach FILE");
+        } catch (BadInput | DrillFailure e) {
+            err.println("lamplighter drill: " + e.getMessage());
+            return e instanceof BadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
+        }
+    }
+
+    private int runScenario(Scenario given, RecordDir dir, PrintWriter err) throws IOException, InterruptedException {
+        Layout layout = layout(given.with(seedOr(given.seed()), settings));
+        if (appCommand != null && !Files.isExecutable(appCommand)) {
+            throw new BadInput("--app-command " + appCommand + " is not an executable file");
+        }
+        String launcher = System.getProperty("lamplighter.launcher");
+        if (launcher == null) {
+            throw new BadInput("start the drill through bin/lamplighter, which it uses to start the nodes");
+        }
+        dir.prepare();
+        new LocalDrill(Path.of(launcher), layout, appCommand == null ? null : appCommand.toAbsolutePath(), dir, err)
+                .run();
+        Report report = Report.of(dir, dir.audit(), List.of());
+        report.save(dir);
+        report.printVerdict(dir, spec.commandLine().getOut());
+        return report.promisesKept() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private int attach(Attachment fleet, RecordDir dir, PrintWriter err) throws IOException, InterruptedException {
+        if (seed != null || !settings.isEmpty() || appCommand != null || boxesPerProcess != null) {
+            throw new BadInput("--attach starts no fleet, and takes no other option than --out");
+        }
+        dir.prepare();
+        new AttachedDrill(fleet, dir, err).run();
+        spec.commandLine()
+                .getOut()
+                .println("Recorded. Next: lamplighter check " + out + " --audit-log FILE --faults FILE");
+        return ExitCode.OK;
+    }
+
+    private Layout layout(Scenario scenario) {
+        if (boxesPerProcess != null && boxesPerProcess < 1) {
+            throw new BadInput("--boxes-per-process must be at least 1, not " + boxesPerProcess);
+        }
+        Layout layout = boxesPerProcess == null ? Layout.fitting(scenario) : new Layout(scenario, boxesPerProcess);
+        if (appCommand != null && layout.boxesPerProcess() > 1) {
+            throw new BadInput("real apps need a process for each box: use fewer boxes, or --boxes-per-process 1");
+        }
+        return layout;
+    }
+
+    private long seedOr(long scenarios) {
+        if (seed == null) {
+            return scenarios;
+        }
+        try {
+            return seed.equals("fresh") ? ThreadLocalRandom.current().nextInt(1_000_000_000) : Long.parseLong(seed);
+        } catch (NumberFormatException _) {
+            throw new BadInput("--seed must be a whole number or fresh, not \"" + seed + "\"");
+        }
+    }
+}

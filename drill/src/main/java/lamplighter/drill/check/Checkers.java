@@ -1,0 +1,52 @@
+package lamplighter.drill.check;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.Run;
+
+/** Every promise's checker. */
+public final class Checkers {
+    private final DeathsKnownInTime deaths;
+    private final OrphansReboundInTime orphans;
+    private final List<Checker> all;
+
+    public Checkers(Run run, Ledger ledger) {
+        deaths = new DeathsKnownInTime(run, ledger);
+        orphans = new OrphansReboundInTime(run, ledger);
+        all = List.of(
+                new GenerationsOnlyRise(run, ledger),
+                new BindingsAreKept(run, ledger),
+                new OneOwnerAtATime(run, ledger),
+                new OnlyTheOwnerAnswers(run, ledger),
+                new CommitsCountOnce(run, ledger),
+                new BeatingBoxesLive(run, ledger),
+                new SealsAreFinal(run, ledger),
+                deaths,
+                orphans,
+                new NothingElseBreaks(run, ledger));
+    }
+
+    public List<Checker> all() {
+        return all;
+    }
+
+    public void writeTo(ObjectNode report) {
+        ArrayNode violations = report.putArray("violations");
+        ObjectNode checks = report.putObject("checks");
+        for (Checker checker : all) {
+            checks.putObject(checker.name()).put("checked", checker.checked()).put("broken", checker.broken());
+            checker.violations()
+                    .forEach(violation -> violations
+                            .addObject()
+                            .put("checker", violation.checker())
+                            .put("at_s", violation.atS())
+                            .put("what", violation.what()));
+        }
+        report.put("detection_max_s", deaths.detection().max());
+        report.set("detection_s", deaths.detection().toJson().put("unconfirmed", deaths.unconfirmed()));
+        report.put("rebind_max_s", orphans.rebinding().max());
+        report.set("rebind_s", orphans.rebinding().toJson());
+    }
+}

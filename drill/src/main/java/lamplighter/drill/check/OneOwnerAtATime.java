@@ -1,0 +1,61 @@
+package lamplighter.drill.check;
+
+import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.Run;
+import lamplighter.drill.history.Tenure;
+import lamplighter.drill.record.StoreWrite;
+
+/**
+ * A binding changes hands only after its owner has released it or been sealed. Only a box's own write makes it the
+ * owner, and no other box writes to a binding while that lasts.
+ */
+final class OneOwnerAtATime extends Checker {
+    OneOwnerAtATime(Run run, Ledger ledger) {
+        super("one_owner_at_a_time", run, ledger);
+    }
+
+    @Override
+    public void write(StoreWrite write) {
+        StoreWrite.Binding binding = write.binding();
+        if (binding == null) {
+            return;
+        }
+        Tenure last = ledger.lastTenure(binding.slot());
+        if (ledger.isClaim(binding)) {
+            require(
+                    write.isBy(binding.box()) && ledger.ownerIn(binding) != null,
+                    write.at(),
+                    "%s gave %s to %s/%s, which is another box or never beat",
+                    write.writer(),
+                    write.key(),
+                    binding.box(),
+                    binding.incarnation());
+        } else if (last != null && !last.isReleased()) {
+            boolean operatorsOrder = binding.owned() && write.role().equals("cli");
+            boolean releasesTheDead = !binding.owned() && last.owner().isSealed();
+            require(
+                    write.isBy(last.owner().box()) || operatorsOrder || releasesTheDead,
+                    write.at(),
+                    "%s wrote %s while %s owned it",
+                    write.writer(),
+                    write.key(),
+                    last.owner().name());
+        }
+    }
+
+    @Override
+    public void ledgerComplete() {
+        for (Tenure tenure : ledger.tenures()) {
+            Tenure next = tenure.next();
+            if (next != null) {
+                require(
+                        tenure.isReleased() || tenure.owner().sealedAt() <= next.claimedAt(),
+                        next.claimedAt(),
+                        "%s took slot %d from %s, which had neither released it nor been sealed",
+                        next.owner().name(),
+                        tenure.slot(),
+                        tenure.owner().name());
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package lamplighter.drill.fleet;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import lamplighter.drill.scenario.Role;
+import lamplighter.drill.scenario.Scenario;
+import lamplighter.drill.scenario.Scenario.Event;
+import lamplighter.drill.scenario.Scenario.Target;
+
+/**
+ * How a pool's boxes are dealt into processes. A signal hits a whole process, so in a fleet too big for one process
+ * each, enough boxes still get their own to be the victims of every small event and to round off every large one.
+ */
+public record Layout(Scenario scenario, int boxesPerProcess) {
+    private static final long BYTES_PER_BOX = 150L << 20;
+
+    /** An agent and its guard take about 40 threads, of the 32,768 that Linux allows by default. */
+    private static final int MOST_PROCESSES = 750;
+
+    /** An event that signals more boxes than this takes whole groups. */
+    private static final int MOST_SINGLE_VICTIMS = 150;
+
+    /** One box a process if this machine has room for that. */
+    public static Layout fitting(Scenario scenario) {
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        int room = Math.clamp(memory / BYTES_PER_BOX, 4, MOST_PROCESSES);
+        return new Layout(scenario, scenario.boxes() <= room ? 1 : Math.ceilDiv(scenario.boxes(), room / 4));
+    }
+
+    /** The number of boxes in each of the pool's processes. */
+    List<Integer> processes(String pool) {
+        int boxes = scenario.pools().getOrDefault(pool, 0);
+        int singles = Math.min(
+                boxes,
+                scenario.events().stream()
+                        .mapToInt(event -> singlesFor(event, pool, boxes))
+                        .sum());
+        var sizes = new ArrayList<>(Collections.nCopies(singles, 1));
+        for (int left = boxes - singles; left > 0; left -= boxesPerProcess) {
+            sizes.add(Math.min(left, boxesPerProcess));
+        }
+        return sizes;
+    }
+
+    private int singlesFor(Event event, String pool, int boxes) {
+        Target target = event.target();
+        if (target == null || target.role() != Role.BOX || !event.action().hitsProcess() || !target.covers(pool)) {
+            return 0;
+        }
+        int candidates = target.pool() == null ? scenario.boxes() : boxes;
+        int victims = target.among(candidates);
+        if (victims == candidates) {
+            return 0;
+        }
+        return victims > MOST_SINGLE_VICTIMS ? boxesPerProcess : Math.ceilDiv(victims * boxes, candidates);
+    }
+}

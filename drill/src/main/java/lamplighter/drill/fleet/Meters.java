@@ -1,0 +1,119 @@
+package lamplighter.drill.fleet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.Recorder;
+import lamplighter.drill.record.Time;
+
+/** Records what the fleet costs: requests at the store, and each process's memory, CPU, threads and descriptors. */
+public final class Meters {
+    /** The unit of CPU times in /proc on every Linux. */
+    private static final int MS_PER_CLOCK_TICK = 10;
+
+    // Places in /proc/PID/stat, counted from the field after the command's name.
+    private static final int USER_TIME = 11;
+    private static final int SYSTEM_TIME = 12;
+    private static final int THREADS = 17;
+
+    private final Fleet fleet;
+    private final Recorder recorder;
+    private JsonNode lastStats = MissingNode.getInstance();
+    private long lastAt;
+    private volatile long bucketRps;
+
+    public Meters(Fleet fleet, Recorder recorder) {
+        this.fleet = fleet;
+        this.recorder = recorder;
+    }
+
+    public long bucketRps() {
+        return bucketRps;
+    }
+
+    /** Records the store's requests since the last call. A store that was away has started counting afresh. */
+    public void readStore() {
+        JsonNode stats = fleet.control().stats().orElse(lastStats);
+        long now = Time.now();
+        boolean restarted =
+                stats.path("requests").asLong() < lastStats.path("requests").asLong();
+        JsonNode before = restarted ? MissingNode.getInstance() : lastStats;
+        if (lastAt > 0) {
+            var byKind = new TreeMap<String, Long>();
+            stats.path("by_kind")
+                    .fieldNames()
+                    .forEachRemaining(kind -> byKind.put(kind, rise(before, stats, "/by_kind/" + kind)));
+            long requests = rise(before, stats, "/requests");
+            recorder.note(new Note.BucketLoad(lastAt, now, requests, rise(before, stats, "/throttled"), byKind));
+            bucketRps = requests * Time.SECOND / (now - lastAt);
+        }
+        lastStats = stats;
+        lastAt = now;
+    }
+
+    private static long rise(JsonNode before, JsonNode after, String counter) {
+        return after.at(counter).asLong() - before.at(counter).asLong();
+    }
+
+    /** Records each running process together with its guard. Apps are left out. */
+    public void readProcesses() {
+        ProcessTree tree = ProcessTree.scan();
+        for (Machine machine : fleet.machines()) {
+            machine.running().flatMap(process -> usage(machine, process, tree)).ifPresent(recorder::note);
+        }
+    }
+
+    private static Optional<Note.Usage> usage(Machine machine, ProcessHandle process, ProcessTree tree) {
+        long pssKib = 0;
+        long ticks = 0;
+        int threads = 0;
+        int descriptors = 0;
+        try {
+            for (ProcessHandle member : tree.family(process)) {
+                Path proc = Path.of("/proc", Long.toString(member.pid()));
+                if (member.equals(process) || isGuard(member)) {
+                    String stat = Files.readString(proc.resolve("stat"));
+                    List<String> fields =
+                            List.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1));
+                    ticks += Long.parseLong(fields.get(USER_TIME)) + Long.parseLong(fields.get(SYSTEM_TIME));
+                    threads += Integer.parseInt(fields.get(THREADS));
+                    pssKib += pssKib(proc);
+                    try (var open = Files.list(proc.resolve("fd"))) {
+                        descriptors += (int) open.count();
+                    }
+                }
+            }
+        } catch (IOException endedMeanwhile) {
+            return Optional.empty();
+        }
+        return Optional.of(new Note.Usage(
+                Time.now(),
+                machine.role(),
+                process.pid(),
+                machine.nodes().size(),
+                pssKib,
+                ticks * MS_PER_CLOCK_TICK,
+                threads,
+                descriptors));
+    }
+
+    private static boolean isGuard(ProcessHandle process) {
+        return process.info()
+                .arguments()
+                .filter(arguments -> List.of(arguments).contains("guard"))
+                .isPresent();
+    }
+
+    private static long pssKib(Path proc) throws IOException {
+        return Files.readAllLines(proc.resolve("smaps_rollup")).stream()
+                .filter(line -> line.startsWith("Pss:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                .sum();
+    }
+}

@@ -1,0 +1,50 @@
+package lamplighter.drill.history;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Map;
+import java.util.TreeMap;
+import lamplighter.drill.record.Json;
+import lamplighter.drill.record.Time;
+import org.jspecify.annotations.Nullable;
+
+/** Spans of time, counted by the tenth of a millisecond, so that millions take little room. Percentiles are by rank. */
+public final class Distribution {
+    private static final long STEP = Time.MILLISECOND / 10;
+
+    private final TreeMap<Long, Long> counts = new TreeMap<>();
+    private long size;
+
+    public void add(long span) {
+        counts.merge(Math.ceilDiv(span, STEP), 1L, Long::sum);
+        size++;
+    }
+
+    public long size() {
+        return size;
+    }
+
+    /** In seconds; null if there are no values. */
+    public @Nullable Double max() {
+        return percentile(1);
+    }
+
+    public @Nullable Double percentile(double share) {
+        long rank = (long) Math.ceil(share * size);
+        for (Map.Entry<Long, Long> count : counts.entrySet()) {
+            rank -= count.getValue();
+            if (rank <= 0) {
+                return (double) (count.getKey() * STEP) / Time.SECOND;
+            }
+        }
+        return null;
+    }
+
+    public ObjectNode toJson() {
+        return Json.MAPPER
+                .createObjectNode()
+                .put("p50", percentile(0.5))
+                .put("p99", percentile(0.99))
+                .put("max", max())
+                .put("samples", size);
+    }
+}

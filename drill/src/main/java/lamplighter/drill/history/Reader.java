@@ -1,0 +1,26 @@
+package lamplighter.drill.history;
+
+import lamplighter.drill.record.Exchange;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.StoreWrite;
+
+/** Something that {@link Replay} shows the record to. The methods are called in the order in which they stand here. */
+public interface Reader {
+    /** Each line of the audit log, while the ledger holds only the lines before it. */
+    default void write(StoreWrite write) {}
+
+    /** The ledger is complete. */
+    default void ledgerComplete() {}
+
+    /** Each note. */
+    default void note(Note note) {}
+
+    /** Each request, for a reader that must know of the later ones when it judges the earlier. */
+    default void preview(Exchange exchange) {}
+
+    /** Each request again, in the order in which they ended. */
+    default void exchange(Exchange exchange) {}
+
+    /** There is no more. */
+    default void finish() {}
+}

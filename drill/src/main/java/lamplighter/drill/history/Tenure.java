@@ -1,0 +1,71 @@
+package lamplighter.drill.history;
+
+import lamplighter.drill.record.Time;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation's ownership of one slot at one generation, from its claim until a release or the next claim. */
+public final class Tenure {
+    private final int slot;
+    private final long generation;
+    private final Incarnation owner;
+    private final long claimedAt;
+    private long releasedAt = Time.NEVER;
+    private @Nullable Tenure next;
+
+    Tenure(int slot, long generation, Incarnation owner, long claimedAt) {
+        this.slot = slot;
+        this.generation = generation;
+        this.owner = owner;
+        this.claimedAt = claimedAt;
+    }
+
+    void released(long at) {
+        releasedAt = Math.min(releasedAt, at);
+    }
+
+    void followedBy(Tenure successor) {
+        next = successor;
+    }
+
+    public int slot() {
+        return slot;
+    }
+
+    public long generation() {
+        return generation;
+    }
+
+    public Incarnation owner() {
+        return owner;
+    }
+
+    public long claimedAt() {
+        return claimedAt;
+    }
+
+    public boolean isReleased() {
+        return releasedAt != Time.NEVER;
+    }
+
+    public long releasedAt() {
+        return releasedAt;
+    }
+
+    public @Nullable Tenure next() {
+        return next;
+    }
+
+    public long nextClaimAt() {
+        return next == null ? Time.NEVER : next.claimedAt;
+    }
+
+    /** Until when the stored binding named this owner. */
+    public long boundUntil() {
+        return Math.min(releasedAt, nextClaimAt());
+    }
+
+    /** When the owner was allowed to serve: a seal ends that even before the binding changes. */
+    public Span mayServe() {
+        return new Span(claimedAt, Math.min(boundUntil(), owner.sealedAt()));
+    }
+}

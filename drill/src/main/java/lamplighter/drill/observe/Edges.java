@@ -1,0 +1,75 @@
+package lamplighter.drill.observe;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import lamplighter.drill.record.Exchange;
+import lamplighter.drill.record.Exchange.Answer;
+import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.Json;
+import lamplighter.drill.record.Recorder;
+import lamplighter.drill.scenario.Attachment.Edge;
+
+/** The one way to send a request through an edge, so that every answer is recorded. */
+public final class Edges {
+    private final List<Edge> all;
+    private final Recorder recorder;
+    private final Directory directory;
+    private final Set<String> down = ConcurrentHashMap.newKeySet();
+    private volatile List<Edge> up;
+
+    Edges(List<Edge> all, Recorder recorder, Directory directory) {
+        this.all = all;
+        this.recorder = recorder;
+        this.directory = directory;
+        up = all;
+    }
+
+    /** Takes an edge out of the rotation or puts it back, as a load balancer with a perfect health check would. */
+    public synchronized void setUp(String name, boolean isUp) {
+        if (isUp) {
+            down.remove(name);
+        } else {
+            down.add(name);
+        }
+        up = all.stream().filter(edge -> !down.contains(edge.name())).toList();
+    }
+
+    public List<Edge> all() {
+        return all;
+    }
+
+    List<Edge> up() {
+        return up;
+    }
+
+    void ask(Http http, long due, Kind kind, Edge edge, String hostname, Consumer<Exchange> then) {
+        var request =
+                new Http.Request(edge.listen(), kind == Kind.WRITE ? "POST" : "GET", "/", Map.of("Host", hostname), "");
+        http.send(request, reply -> {
+            Answer answer = answer(reply);
+            Exchange exchange = recorder.exchange(now -> new Exchange(due, now, kind, edge.name(), hostname, answer));
+            if (answer.ok()) {
+                directory.sawOwner(hostname, answer.box(), answer.generation());
+            }
+            then.accept(exchange);
+        });
+    }
+
+    private static Answer answer(Http.Reply reply) {
+        if (reply.status() != 200) {
+            return Answer.failed(reply.status(), reply.refusal());
+        }
+        JsonNode body = Json.treeOrMissing(reply.body());
+        return new Answer(
+                200,
+                "",
+                body.path("app").asText(),
+                body.path("box").asText(),
+                body.path("generation").asLong(-1),
+                body.path("count").asLong(-1));
+    }
+}

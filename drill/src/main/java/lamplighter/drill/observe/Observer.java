@@ -1,0 +1,175 @@
+package lamplighter.drill.observe;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import lamplighter.drill.observe.Directory.Owner;
+import lamplighter.drill.record.Exchange;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.ProbeSample;
+import lamplighter.drill.record.Recorder;
+import lamplighter.drill.record.Time;
+import lamplighter.drill.scenario.Attachment.Edge;
+import lamplighter.drill.scenario.Scenario;
+
+/** Everything that watches a fleet from outside, as its clients and its operators can. It only records. */
+public final class Observer implements AutoCloseable {
+    /** Traffic before time 0, so that the figures are not those of cold JVMs. */
+    public static final long WARM_UP = 3 * Time.SECOND;
+
+    private static final int FINAL_READS_AT_ONCE = 64;
+    private static final int BOXES_TRIED_BY_NEW_EDGE = 20;
+    private static final long LONGEST_EDGE_START = 120 * Time.SECOND;
+
+    private final Recorder recorder;
+    private final Directory directory = new Directory();
+    private final Popularity popularity;
+    private final Edges edges;
+    private final Traffic traffic;
+    private final Prober prober;
+    private final BoxViews views;
+    private final Lookups lookups;
+
+    public Observer(Recorder recorder, List<Edge> allEdges, List<String> hostnames, Scenario.Traffic shape, long seed) {
+        this.recorder = recorder;
+        popularity = new Popularity(hostnames, shape.zipf(), seed);
+        edges = new Edges(allEdges, recorder, directory);
+        traffic = new Traffic(shape, popularity, edges, seed);
+        prober = new Prober(edges, directory);
+        views = new BoxViews(recorder);
+        lookups = new Lookups(edges, directory, recorder);
+    }
+
+    public static double surveyRps(Scenario.Traffic shape) {
+        return Traffic.surveyRps(shape);
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    public Edges edges() {
+        return edges;
+    }
+
+    public Prober prober() {
+        return prober;
+    }
+
+    public BoxViews views() {
+        return views;
+    }
+
+    Lookups lookups() {
+        return lookups;
+    }
+
+    /** Waits until the edges show a live owner for each hostname. Returns those that still have none at the deadline. */
+    public List<String> awaitBound(List<String> hostnames, long deadline) throws InterruptedException {
+        List<String> missing = lookups.learn(hostnames);
+        while (!missing.isEmpty() && Time.now() < deadline) {
+            Time.sleep(200 * Time.MILLISECOND);
+            missing = lookups.learn(missing);
+        }
+        return missing;
+    }
+
+    /** Waits until an edge that was launched at {@code launched} has served these hostnames, and records how long. */
+    public boolean awaitServing(String edgeName, List<String> hostnames, long launched) throws InterruptedException {
+        Edge edge = edges.all().stream()
+                .filter(candidate -> candidate.name().equals(edgeName))
+                .findFirst()
+                .orElseThrow();
+        List<String> missing = hostnames.subList(0, Math.min(hostnames.size(), BOXES_TRIED_BY_NEW_EDGE));
+        while (Time.now() < launched + LONGEST_EDGE_START) {
+            missing = missing.stream().map(hostname -> probe(edge, hostname)).toList().stream()
+                    .map(CompletableFuture::join)
+                    .filter(probe -> !probe.ok())
+                    .map(Exchange::hostname)
+                    .toList();
+            if (missing.isEmpty()) {
+                recorder.note(new Note.Step(Note.Step.EDGE_SERVING, launched, Time.now()));
+                return true;
+            }
+            Time.sleep(50 * Time.MILLISECOND);
+        }
+        return false;
+    }
+
+    private CompletableFuture<Exchange> probe(Edge edge, String hostname) {
+        var answered = new CompletableFuture<Exchange>();
+        prober.once(edge, hostname, answered::complete);
+        return answered;
+    }
+
+    /** Sends the traffic from now until {@code end}, then reads back every counter that it wrote. */
+    public void run(long start, long end) throws InterruptedException {
+        recorder.note(new Note.Started(start));
+        views.start();
+        traffic.run(start, end);
+        recorder.note(new Note.Ended(end, traffic.longestLag()));
+        traffic.settle();
+        var room = new Semaphore(FINAL_READS_AT_ONCE);
+        long deadline = Time.now() + Traffic.TIMEOUT;
+        for (String hostname : traffic.written()) {
+            List<Edge> up = edges.up();
+            if (!up.isEmpty() && directory.knows(hostname) && Time.now() < deadline) {
+                room.acquire();
+                prober.once(up.getFirst(), hostname, _ -> room.release());
+            }
+        }
+        room.acquire(FINAL_READS_AT_ONCE);
+    }
+
+    public void faultHappened() {
+        views.hurry();
+    }
+
+    /** Probes one hostname of every box, to see when all are served again. */
+    public void bucketReturned() {
+        views.hurry();
+        prober.expect(directory.oneHostnamePerBox());
+    }
+
+    /** Probes some of the hostnames that are about to be added, to see when they are first served. */
+    public void adding(List<String> hostnames) {
+        prober.expect(ProbeSample.amongAdded(hostnames));
+    }
+
+    /** Gives new hostnames traffic once they are bound. Returns those that were not by the deadline. */
+    public List<String> added(List<String> hostnames, long deadline) throws InterruptedException {
+        List<String> missing = awaitBound(hostnames, deadline);
+        popularity.add(hostnames);
+        return missing;
+    }
+
+    /** Chooses hostnames to remove, and stops asking for them. */
+    public List<String> dropHostnames(int count) {
+        List<String> dropped = popularity.removeAny(count);
+        dropped.forEach(directory::remove);
+        prober.forget(dropped);
+        return dropped;
+    }
+
+    /** The relative amount of traffic that each box gets. */
+    public Map<String, Double> heatByBox() {
+        return popularity.weightBy(hostname -> {
+            Owner owner = directory.ownerOf(hostname);
+            return owner == null ? "" : owner.box();
+        });
+    }
+
+    public String progress() {
+        return "%,d requests, %,d failed, probing %,d hostnames"
+                .formatted(traffic.sent(), traffic.failed(), prober.openHostnames());
+    }
+
+    @Override
+    public void close() {
+        traffic.close();
+        prober.close();
+        views.close();
+        lookups.close();
+    }
+}

@@ -1,0 +1,119 @@
+package lamplighter.drill.observe;
+
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.Time;
+import lamplighter.drill.scenario.Attachment.Edge;
+import lamplighter.drill.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
+
+/** The scenario's requests, sent on a fixed schedule whether or not replies come, with an even survey among them. */
+final class Traffic implements AutoCloseable {
+    /** Longer than an edge holds a request. */
+    static final long TIMEOUT = 30 * Time.SECOND;
+
+    private static final int MOST_IN_FLIGHT = 9_000;
+
+    private final Http http = new Http("traffic", TIMEOUT, MOST_IN_FLIGHT);
+    private final Scenario.Traffic shape;
+    private final Popularity popularity;
+    private final Edges edges;
+    private final Random random;
+    private final Set<String> written = ConcurrentHashMap.newKeySet();
+    private final LongAdder sent = new LongAdder();
+    private final LongAdder failed = new LongAdder();
+    private final AtomicLong longestLag = new AtomicLong();
+
+    Traffic(Scenario.Traffic shape, Popularity popularity, Edges edges, long seed) {
+        this.shape = shape;
+        this.popularity = popularity;
+        this.edges = edges;
+        random = new Random(~seed);
+    }
+
+    static double surveyRps(Scenario.Traffic shape) {
+        return Math.max(10, shape.rps() / 10);
+    }
+
+    /** Sends from now until {@code end}. Requests before {@code start} only warm the fleet up. */
+    void run(long start, long end) throws InterruptedException {
+        long began = Time.now();
+        Double shiftEvery = shape.hotSetShiftsEveryS();
+        long shiftPeriod = shiftEvery == null ? Time.NEVER : Time.of(shiftEvery);
+        long nextShift = start + shiftPeriod;
+        long requests = 0;
+        long surveys = 0;
+        while (true) {
+            long requestDue = shape.rps() == 0 ? Time.NEVER : began + Time.of(requests / shape.rps());
+            long surveyDue = began + Time.of(surveys / surveyRps(shape));
+            long due = Math.min(end, Math.min(requestDue, surveyDue));
+            Time.sleepUntil(due);
+            if (due == end) {
+                return;
+            }
+            if (due >= nextShift) {
+                popularity.shift();
+                nextShift += shiftPeriod;
+            }
+            if (due == requestDue) {
+                Kind kind = random.nextDouble() < shape.writeShare() ? Kind.WRITE : Kind.READ;
+                send(due, due >= start, kind, popularity.drawByRank());
+                requests++;
+            } else {
+                send(due, false, Kind.SURVEY, popularity.drawEvenly());
+                surveys++;
+            }
+        }
+    }
+
+    private void send(long due, boolean counted, Kind kind, @Nullable String hostname) {
+        if (hostname == null) {
+            return;
+        }
+        List<Edge> up = edges.up();
+        List<Edge> choices = up.isEmpty() ? edges.all() : up;
+        if (kind == Kind.WRITE) {
+            written.add(hostname);
+        }
+        edges.ask(http, due, kind, choices.get(random.nextInt(choices.size())), hostname, exchange -> {
+            if (counted && !exchange.ok()) {
+                failed.increment();
+            }
+        });
+        if (counted) {
+            sent.increment();
+            http.run(() -> longestLag.accumulateAndGet(Time.now() - due, Math::max));
+        }
+    }
+
+    void settle() throws InterruptedException {
+        http.settle();
+    }
+
+    /** Every hostname that was sent a POST. */
+    List<String> written() {
+        return List.copyOf(written);
+    }
+
+    long sent() {
+        return sent.sum();
+    }
+
+    long failed() {
+        return failed.sum();
+    }
+
+    long longestLag() {
+        return longestLag.get();
+    }
+
+    @Override
+    public void close() {
+        http.close();
+    }
+}

@@ -1,0 +1,92 @@
+package lamplighter.drill.record;
+
+import java.util.Locale;
+
+/**
+ * One request through an edge, and what came of it: a line of {@code requests.tsv.gz}.
+ *
+ * @param sent when it was due to be sent, so that any delay of the drill's own counts as waiting
+ */
+public record Exchange(long sent, long done, Kind kind, String edge, String hostname, Answer answer) {
+
+    /** Why a request was sent. All but a {@code WRITE} are {@code GET /}. */
+    public enum Kind {
+        /** The scenario's traffic. */
+        READ,
+        WRITE,
+        /** A hostname drawn evenly, to estimate how many are dark. */
+        SURVEY,
+        /** A hostname that a fault may have darkened. */
+        PROBE
+    }
+
+    /**
+     * What came back. Only a 200 has an app, box, generation and count.
+     *
+     * @param status the HTTP status, or {@link #NOT_SENT} or {@link #NO_REPLY}
+     * @param refusal the {@code Lamplighter-Refused} header, or empty
+     */
+    public record Answer(int status, String refusal, String app, String box, long generation, long count) {
+        /** No connection could be made. */
+        public static final int NOT_SENT = -1;
+
+        /** The connection broke, or the drill stopped waiting. */
+        public static final int NO_REPLY = 0;
+
+        public static Answer failed(int status, String refusal) {
+            return new Answer(status, refusal, "", "", -1, -1);
+        }
+
+        public boolean ok() {
+            return status == 200;
+        }
+
+        /** Whether it is certain that no app saw the request. */
+        public boolean unseen() {
+            return status == NOT_SENT || !refusal.isEmpty();
+        }
+
+        public String outcome() {
+            return switch (status) {
+                case NOT_SENT -> "not_sent";
+                case NO_REPLY -> "no_reply";
+                default -> (status + " " + refusal).strip();
+            };
+        }
+    }
+
+    public boolean ok() {
+        return answer.ok();
+    }
+
+    public long took() {
+        return done - sent;
+    }
+
+    String toLine() {
+        return sent + "\t" + done + "\t" + kind.name().toLowerCase(Locale.ROOT) + "\t" + edge + "\t" + hostname + "\t"
+                + answer.status + "\t" + cell(answer.refusal) + "\t" + cell(answer.app) + "\t" + cell(answer.box) + "\t"
+                + answer.generation + "\t" + answer.count;
+    }
+
+    static Exchange fromLine(String line) {
+        String[] cells = line.split("\t", -1);
+        return new Exchange(
+                Long.parseLong(cells[0]),
+                Long.parseLong(cells[1]),
+                Kind.valueOf(cells[2].toUpperCase(Locale.ROOT)),
+                cells[3],
+                cells[4],
+                new Answer(
+                        Integer.parseInt(cells[5]),
+                        cells[6],
+                        cells[7],
+                        cells[8],
+                        Long.parseLong(cells[9]),
+                        Long.parseLong(cells[10])));
+    }
+
+    private static String cell(String text) {
+        return text.replace('\t', ' ').replace('\n', ' ').replace('\r', ' ');
+    }
+}

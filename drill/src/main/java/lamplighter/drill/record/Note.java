@@ -1,0 +1,102 @@
+package lamplighter.drill.record;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import lamplighter.drill.scenario.Action;
+import lamplighter.drill.scenario.Role;
+
+/** One line of {@code notes.jsonl}: anything that the drill did or saw, other than a request through an edge. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "note")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Note.Setup.class, name = "setup"),
+    @JsonSubTypes.Type(value = Note.Started.class, name = "started"),
+    @JsonSubTypes.Type(value = Note.Ended.class, name = "ended"),
+    @JsonSubTypes.Type(value = Note.Step.class, name = "step"),
+    @JsonSubTypes.Type(value = Note.Slots.class, name = "slots"),
+    @JsonSubTypes.Type(value = Note.Fault.class, name = "fault"),
+    @JsonSubTypes.Type(value = Note.Lifted.class, name = "lifted"),
+    @JsonSubTypes.Type(value = Note.Catalog.class, name = "catalog"),
+    @JsonSubTypes.Type(value = Note.Members.class, name = "members"),
+    @JsonSubTypes.Type(value = Note.View.class, name = "view"),
+    @JsonSubTypes.Type(value = Note.Serving.class, name = "serving"),
+    @JsonSubTypes.Type(value = Note.BucketLoad.class, name = "bucket_load"),
+    @JsonSubTypes.Type(value = Note.Usage.class, name = "usage"),
+    @JsonSubTypes.Type(value = Note.Trouble.class, name = "trouble")
+})
+public sealed interface Note {
+
+    /**
+     * The run's conditions.
+     *
+     * @param attached whether someone else started the fleet, so that its counters need not start at 0
+     * @param boxesPerProcess the most boxes in one process, or 0 if not known
+     * @param storeClockAhead what to take from the audit log's times to get the record's
+     * @param clockTolerance how far the two clocks may differ after that
+     */
+    record Setup(
+            String about,
+            long seed,
+            Map<String, String> settings,
+            int boxes,
+            int hostnames,
+            List<String> edges,
+            boolean attached,
+            int boxesPerProcess,
+            int boxesInOwnProcess,
+            int probeOneIn,
+            double surveyRps,
+            long storeClockAhead,
+            long clockTolerance)
+            implements Note {}
+
+    /** The scenario's time 0. */
+    record Started(long at) implements Note {}
+
+    /** The scenario's end. {@code sendLag} is the longest that the drill itself was late with a request. */
+    record Ended(long at, long sendLag) implements Note {}
+
+    /** A timed step of bringing the fleet, or one edge, up. */
+    record Step(String name, long from, long to) implements Note {
+        public static final String BOXES_UP = "boxes_up";
+        public static final String IMPORT = "import";
+        public static final String EDGE_SERVING = "edge_serving";
+    }
+
+    /** Which binding object holds each of these hostnames. */
+    record Slots(Map<String, Integer> slots) implements Note {}
+
+    /**
+     * One node was hit.
+     *
+     * @param event its event's place in the scenario
+     * @param probeOneIn one in how many of the node's hostnames is probed; 0 for none
+     */
+    record Fault(int id, int event, long at, Action action, Role role, String node, int probeOneIn) implements Note {}
+
+    /** The fault with this id was taken away: its node thawed, reconnected or answered again. */
+    record Lifted(int id, long at) implements Note {}
+
+    /** An operator's command added or removed hostnames. */
+    record Catalog(long from, long to, List<String> added, List<String> removed) implements Note {}
+
+    /** A list of live members, each as {@code BOX/INCARNATION}. It is written once, however many boxes report it. */
+    record Members(int id, List<String> alive) implements Note {}
+
+    /** A box's answer to {@code GET /v1/members}, as the id of a {@link Members}. */
+    record View(long asked, long done, String box, int members) implements Note {}
+
+    /** A box's answer to {@code GET /v1/hostnames}: each hostname with its generation. */
+    record Serving(long asked, long done, String box, Map<String, Long> generations) implements Note {}
+
+    /** The requests that reached the store between two moments. */
+    record BucketLoad(long from, long to, long requests, long throttled, Map<String, Long> byKind) implements Note {}
+
+    /** What one process and its guard use. */
+    record Usage(long at, Role role, long pid, int nodes, long pssKib, long cpuMs, int threads, int descriptors)
+            implements Note {}
+
+    /** Something went wrong outside the scenario: a node exited unasked, or a command failed. */
+    record Trouble(long at, String what) implements Note {}
+}

@@ -1,0 +1,96 @@
+package lamplighter.drill.report;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import lamplighter.drill.history.Run;
+import lamplighter.drill.history.Span;
+import lamplighter.drill.record.Exchange;
+import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.Time;
+
+/**
+ * How many hostnames were dark in each second, and the sum of that. A victim's hostnames are counted from their probes.
+ * For all the others, as in an outage or a handover, the even survey gives an estimate.
+ */
+final class DarkHostnames implements Figures {
+    private final Run run;
+    private final Darkness darkness;
+    private final List<Exchange> badSurveys = new ArrayList<>();
+    private final double[] withWaiting;
+    private final double[] withoutWaiting;
+
+    DarkHostnames(Run run, Darkness darkness) {
+        this.run = run;
+        this.darkness = darkness;
+        withWaiting = new double[(int) Math.ceilDiv(run.length(), Time.SECOND)];
+        withoutWaiting = new double[withWaiting.length];
+    }
+
+    @Override
+    public void exchange(Exchange exchange) {
+        if (exchange.kind() == Kind.SURVEY
+                && (!exchange.ok() || exchange.took() > Darkness.WAITED)
+                && run.covers(exchange.sent())
+                && run.isListed(exchange.hostname(), exchange.done())) {
+            badSurveys.add(exchange);
+        }
+    }
+
+    /** Must run after {@link Darkness#finish}. */
+    @Override
+    public void finish() {
+        var countedUntil = new HashMap<String, Long>();
+        for (Darkness.Victim victim : darkness.victims()) {
+            double weight =
+                    (double) victim.fault.probeOneIn() / run.setup().edges().size();
+            for (Darkness.Pair pair : victim.pairs) {
+                String key = pair.hostname + " " + pair.edge;
+                Span dark = pair.dark();
+                count(Math.max(dark.from(), countedUntil.getOrDefault(key, 0L)), dark.to(), weight, pair.onlyWaited());
+                countedUntil.merge(key, dark.to(), Math::max);
+            }
+        }
+        double weight = run.setup().hostnames() / run.setup().surveyRps();
+        for (Exchange survey : badSurveys) {
+            if (!isCountedByProbes(survey)) {
+                add(survey.sent(), weight, survey.ok());
+            }
+        }
+    }
+
+    /** Also true for a hostname that was left out of the sample: those in the sample stand for it. */
+    private boolean isCountedByProbes(Exchange survey) {
+        Integer slot = run.slotOf(survey.hostname());
+        return slot != null && darkness.wasDark(slot, survey.hostname(), survey.sent());
+    }
+
+    private void count(long from, long to, double hostnames, boolean onlyWaited) {
+        for (long at = Math.max(from, run.start()); at < to; ) {
+            long next = Math.min(to, at + Time.SECOND - (at - run.start()) % Time.SECOND);
+            add(at, hostnames * (next - at) / Time.SECOND, onlyWaited);
+            at = next;
+        }
+    }
+
+    private void add(long at, double hostnameSeconds, boolean onlyWaited) {
+        int second = (int) ((at - run.start()) / Time.SECOND);
+        withWaiting[second] += hostnameSeconds;
+        withoutWaiting[second] += onlyWaited ? 0 : hostnameSeconds;
+    }
+
+    double[] bySecond() {
+        return withWaiting;
+    }
+
+    @Override
+    public void writeTo(ObjectNode report) {
+        report.putObject("dark_hostname_s")
+                .put("waiting_counted", Math.round(Arrays.stream(withWaiting).sum()))
+                .put(
+                        "waiting_not_counted",
+                        Math.round(Arrays.stream(withoutWaiting).sum()));
+    }
+}

@@ -1,0 +1,114 @@
+package lamplighter.drill.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+
+/** The report in a few lines. The headline figures come last, where a benchmark looks for them. */
+final class Verdict {
+    private static final int MOST_VIOLATIONS_SHOWN = 10;
+
+    private final JsonNode report;
+    private final PrintWriter out;
+
+    private Verdict(JsonNode report, PrintWriter out) {
+        this.report = report;
+        this.out = out;
+    }
+
+    static void print(JsonNode report, PrintWriter out) {
+        var verdict = new Verdict(report, out);
+        verdict.conditions();
+        verdict.figures();
+        verdict.promises();
+        verdict.headline();
+        out.flush();
+    }
+
+    private void conditions() {
+        line("fleet", "{/boxes} boxes, {/hostnames} hostnames, {/edges} edges, {/duration_s} s, seed {/seed}");
+        if (report.path("boxes_per_process").asInt() > 1) {
+            line(
+                    "",
+                    "{/boxes_in_own_process} boxes in processes of their own, the rest up to {/boxes_per_process} in one");
+        }
+        line(
+                "start",
+                "all bound {/cold_start_s/total} s after the import began; a new edge serves in {/new_edge_s/max} s");
+        line("", "a new hostname is served {/new_hostname_s/from_command_start/p99} s after the command starts (p99)");
+    }
+
+    private void figures() {
+        line(
+                "requests",
+                "{/requests/sent} sent; {/requests/failed_reads} reads and {/requests/failed_writes} writes failed");
+        line("", "reads took {/requests/read_latency_s/p50} s at p50 and {/requests/read_latency_s/p99} s at p99");
+        line("", "reads that met a handover took {/requests/read_latency_in_handover_s/p99} s at p99");
+        line("moves", "{/moves} hostnames, {/moves_by_cause/other} of them neither from a victim nor to a newcomer");
+        line("", "{/claims/lost_races} claims lost a race; {/seals/of_healthy_boxes} healthy boxes were sealed");
+        line("bucket", "{/bucket_rps/steady} requests a second steady, {/bucket_rps/peak} at the peak");
+        line("box", "{/usage/box/pss_mb/end/median} MB and {/usage/box/cpu_cores/median} of a core, with its guard");
+        for (int i = 0; i < report.path("outages").size(); i++) {
+            line(
+                    "outage",
+                    ("{@away_s} s: {@failed_reads} reads failed, the longest waited {@longest_read_wait_s} s; "
+                                    + "all served {@all_served_again_s} s after it")
+                            .replace("@", "/outages/" + i + "/"));
+        }
+        report.path("dark_by_action")
+                .fieldNames()
+                .forEachRemaining(action -> line(
+                        "dark",
+                        action
+                                + " of {@boxes} boxes: p50 {@p50} s, p99 {@p99} s, max {@max} s; {@never_back} of {@samples} never back"
+                                        .replace("@", "/dark_by_action/" + action + "/")));
+    }
+
+    private void promises() {
+        JsonNode violations = report.path("violations");
+        violations
+                .valueStream()
+                .limit(MOST_VIOLATIONS_SHOWN)
+                .forEach(violation -> out.printf(
+                        "BROKEN    %s at %s s: %s%n",
+                        violation.path("checker").asText(),
+                        violation.path("at_s").asText(),
+                        violation.path("what").asText()));
+        List<String> broken = report.path("checks")
+                .propertyStream()
+                .filter(check -> check.getValue().path("broken").asLong() > 0)
+                .map(check -> check.getKey() + " (" + check.getValue().path("broken") + ")")
+                .toList();
+        out.println(broken.isEmpty() ? "PASS      no promise was broken" : "FAIL      " + String.join(", ", broken));
+    }
+
+    private void headline() {
+        line(
+                "deadlines",
+                "deaths known within {/detection_max_s} s of the last beat, orphans rebound within {/rebind_max_s} s");
+        line("headline", "all rebound {/all_rebound_s} s after the fault");
+        line("headline", "dark p50 {/dark_s/p50} s, dark p99 {/dark_s/p99} s, dark max {/dark_s/max} s");
+    }
+
+    /** Fills each {@code {/path}} from the report. A line is left out if the run has no figure for one of them. */
+    private void line(String label, String template) {
+        var text = new StringBuilder();
+        String[] parts = template.split("[{}]", -1);
+        for (int i = 0; i < parts.length; i += 2) {
+            text.append(parts[i]);
+            if (i + 1 < parts.length) {
+                JsonNode figure = report.at(parts[i + 1]);
+                if (!figure.isNumber()) {
+                    return;
+                }
+                text.append(figure.isIntegralNumber() ? figure.asText() : decimal(figure.asDouble()));
+            }
+        }
+        out.printf("%-9s %s%n", label, text);
+    }
+
+    private static String decimal(double value) {
+        return String.format(Locale.ROOT, Math.abs(value) < 0.1 ? "%.4f" : "%.2f", value);
+    }
+}

@@ -1,0 +1,74 @@
+package lamplighter.drill.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import lamplighter.drill.fleet.DrillFailure;
+import lamplighter.drill.observe.AuditTail;
+import lamplighter.drill.observe.Observer;
+import lamplighter.drill.observe.Sentinels;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.RecordDir;
+import lamplighter.drill.record.Recorder;
+import lamplighter.drill.record.Time;
+import lamplighter.drill.scenario.Attachment;
+
+/** Sends traffic to a fleet that someone else starts and faults, and records what it sees. It speaks only HTTP. */
+public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progressOut) {
+    private static final long LONGEST_WAIT = 120 * Time.SECOND;
+
+    public void run() throws IOException, InterruptedException {
+        try (var recorder = new Recorder(dir)) {
+            var progress = new Progress(progressOut, recorder);
+            try (var observer =
+                            new Observer(recorder, fleet.edges(), fleet.hostnames(), fleet.traffic(), fleet.seed());
+                    var sentinels = new Sentinels(observer, fleet.probeOneIn());
+                    var tasks = new Tasks(progress::trouble)) {
+                recorder.note(setup());
+                fleet.boxes().forEach((box, admin) -> observer.views().setUp(box, admin, true));
+                Path auditLog = fleet.auditLog();
+                if (auditLog != null) {
+                    tasks.start(() -> new AuditTail(observer).follow(auditLog));
+                }
+                progress.say(
+                        "looking up %,d hostnames".formatted(fleet.hostnames().size()));
+                List<String> unbound = observer.awaitBound(fleet.hostnames(), Time.now() + LONGEST_WAIT);
+                if (!unbound.isEmpty()) {
+                    throw new DrillFailure("the edges show no owner for %,d hostnames, such as %s"
+                            .formatted(unbound.size(), unbound.getFirst()));
+                }
+                if (auditLog == null) {
+                    tasks.start(sentinels::followMoves);
+                }
+                long start = Time.now() + Observer.WARM_UP;
+                progress.say("every hostname is bound; time 0 is at " + start / Time.MILLISECOND + " ms");
+                progress.startsAt(start);
+                tasks.start(() -> {
+                    Time.sleepUntil(start);
+                    tasks.every(Progress.PERIOD, () -> progress.say(observer.progress()));
+                    sentinels.patrol();
+                });
+                observer.run(start, start + Time.of(fleet.durationS()));
+            }
+        }
+    }
+
+    private Note.Setup setup() {
+        return new Note.Setup(
+                fleet.about(),
+                fleet.seed(),
+                Map.of(),
+                fleet.boxes().size(),
+                fleet.hostnames().size(),
+                fleet.edges().stream().map(Attachment.Edge::name).toList(),
+                /* attached= */ true,
+                0,
+                0,
+                fleet.probeOneIn(),
+                Observer.surveyRps(fleet.traffic()),
+                Time.of(fleet.storeClockAheadMs() / 1000),
+                Time.of(fleet.clockToleranceMs() / 1000));
+    }
+}

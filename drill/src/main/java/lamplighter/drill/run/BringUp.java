@@ -1,0 +1,114 @@
+package lamplighter.drill.run;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import lamplighter.drill.fleet.DrillFailure;
+import lamplighter.drill.fleet.Fleet;
+import lamplighter.drill.fleet.Machine;
+import lamplighter.drill.observe.AuditTail;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.Time;
+import lamplighter.drill.scenario.Role;
+
+/** Takes a fleet from nothing to the scenario's starting point: every hostname bound, and nothing moving. */
+final class BringUp {
+    private static final long STILL_FOR = 2 * Time.SECOND;
+    private static final long LONGEST_WAIT = 300 * Time.SECOND;
+
+    private final Stage stage;
+    private final Fleet fleet;
+    private final AuditTail audit;
+    private volatile Supplier<String> state = () -> "";
+
+    BringUp(Stage stage) {
+        this.stage = stage;
+        fleet = stage.fleet();
+        audit = new AuditTail(stage.observer());
+    }
+
+    void run(Path auditLog, List<String> hostnames) throws IOException, InterruptedException {
+        try (var reports = new Tasks(stage.progress()::trouble)) {
+            state = () -> "starting the store";
+            reports.every(Progress.PERIOD, () -> stage.progress().say(state.get()));
+            stage.start(fleet.store());
+            stage.tasks().start(() -> audit.follow(auditLog));
+            fleet.operate(List.of("init"));
+            applySettings();
+            startBoxes();
+            bind(hostnames);
+            startEdges(hostnames);
+            await("everything to stop moving", this::isStill);
+        }
+    }
+
+    private void applySettings() throws InterruptedException {
+        var command = new ArrayList<>(List.of("cluster", "set"));
+        stage.scenario().settings().forEach((key, value) -> command.add(key + "=" + value));
+        if (!stage.scenario().settings().isEmpty()) {
+            fleet.operate(command);
+        }
+    }
+
+    /** A JVM's start keeps a core busy, so some cores are left for the boxes that already have leases to keep. */
+    private void startBoxes() throws InterruptedException {
+        int boxes = stage.scenario().boxes();
+        state = () -> "%,d of %,d boxes are in the roster".formatted(audit.admittedBoxes(), boxes);
+        long began = Time.now();
+        Tasks.all(
+                fleet.machines(Role.BOX).stream()
+                        .<Tasks.Task>map(machine -> () -> stage.start(machine))
+                        .toList(),
+                Runtime.getRuntime().availableProcessors() / 2);
+        await("every box to join", () -> audit.admittedBoxes() >= boxes);
+        stage.recorder().note(new Note.Step(Note.Step.BOXES_UP, began, Time.now()));
+    }
+
+    private void bind(List<String> hostnames) throws IOException, InterruptedException {
+        state = () -> "importing %,d hostnames: %,d slots, %,d of them bound"
+                .formatted(hostnames.size(), audit.slots(), audit.slots() - audit.unownedSlots());
+        long began = Time.now();
+        fleet.importHostnames(hostnames);
+        stage.recorder().note(new Note.Step(Note.Step.IMPORT, began, Time.now()));
+        await("every hostname to be bound", () -> audit.slots() > 0 && audit.unownedSlots() == 0);
+    }
+
+    private void startEdges(List<String> hostnames) throws InterruptedException {
+        state = () -> "starting the edges, and looking up every hostname";
+        List<Machine> edges = fleet.machines(Role.EDGE);
+        Tasks.all(
+                edges.stream()
+                        .<Tasks.Task>map(edge -> () -> {
+                            long launched = Time.now();
+                            stage.start(edge);
+                            if (!stage.observer().awaitServing(edge.name(), hostnames, launched)) {
+                                throw new DrillFailure(edge.name() + " started, but does not serve");
+                            }
+                        })
+                        .toList(),
+                edges.size());
+        List<String> unbound = stage.observer().awaitBound(hostnames, Time.now() + LONGEST_WAIT);
+        if (!unbound.isEmpty()) {
+            throw new DrillFailure("the edges show no owner for %,d hostnames, such as %s"
+                    .formatted(unbound.size(), unbound.getFirst()));
+        }
+    }
+
+    private boolean isStill() {
+        return audit.unownedSlots() == 0 && Time.now() - audit.lastMove() > STILL_FOR;
+    }
+
+    private void await(String what, BooleanSupplier done) throws InterruptedException {
+        long deadline = Time.now() + LONGEST_WAIT;
+        while (!done.getAsBoolean()) {
+            if (Time.now() > deadline) {
+                throw new DrillFailure(
+                        "waited %.0f s for %s: %s".formatted(Time.seconds(LONGEST_WAIT), what, state.get()));
+            }
+            Time.sleep(50 * Time.MILLISECOND);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package lamplighter.drill.run;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import lamplighter.drill.fleet.Machine;
+import lamplighter.drill.fleet.Node;
+import lamplighter.drill.fleet.ProcessTree;
+import lamplighter.drill.fleet.StoreControl.Impairment;
+import lamplighter.drill.observe.Prober.Watch;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.ProbeSample;
+import lamplighter.drill.record.Time;
+import lamplighter.drill.scenario.Action;
+import lamplighter.drill.scenario.Role;
+import lamplighter.drill.scenario.Scenario.Event;
+
+/** Makes each kind of fault, records it, sets the probes going, and takes it away again when its time is up. */
+final class Faults {
+    /** How many victims of one strike are asked what they serve: each such question costs the bucket reads. */
+    private static final int MOST_ASKED = 3;
+
+    private final Stage stage;
+    private final AtomicInteger ids = new AtomicInteger();
+
+    /** A recorded fault on one or more nodes. */
+    private record Hit(long at, List<Integer> ids, List<Watch> watches) {}
+
+    Faults(Stage stage) {
+        this.stage = stage;
+    }
+
+    /** Hits all the victims at one moment. Returns once nothing is left for this thread to undo. */
+    void strike(int index, Event event, List<Victim> victims) throws InterruptedException {
+        List<String> names =
+                victims.stream().flatMap(victim -> victim.names().stream()).toList();
+        switch (event.action()) {
+            case POWER_OFF, PAUSE -> signal(index, event, victims, Machine::freeze);
+            case KILL, RESTART, RESTART_EMPTY -> signal(index, event, victims, Machine::kill);
+            case DRAIN -> signal(index, event, victims, Machine::terminate);
+            case CUT_BUCKET -> impair(index, event, victims, new Impairment.Cut(names));
+            case SLOW_BUCKET -> impair(index, event, victims, new Impairment.Slow(names, event.extraMs()));
+            case CUT_EDGES -> cutEdges(index, event, victims);
+            case STORE_THROTTLE -> impair(index, event, List.of(store()), new Impairment.Throttle(event.maxRps()));
+            case STORE_RESTART -> signal(index, event, List.of(store()), Machine::kill);
+            case JOIN, ADD_HOSTNAMES, REMOVE_HOSTNAMES -> throw new IllegalArgumentException("no fault: " + event);
+        }
+    }
+
+    void join(int index, Event event) throws InterruptedException {
+        Machine machine = stage.fleet().addBoxes(Objects.requireNonNull(event.pool()), 1);
+        Hit hit = record(index, event, List.of(new Victim(machine, machine.nodes())), Time.now(), 0);
+        stage.start(machine);
+        lift(hit, Time.now());
+    }
+
+    private Victim store() {
+        return new Victim(stage.fleet().store(), stage.fleet().store().nodes());
+    }
+
+    /** The time is taken before each signal, and nothing else is done until the last is sent. */
+    private void signal(int index, Event event, List<Victim> victims, BiConsumer<Machine, ProcessTree> signal) {
+        int oneIn = probeOneIn(event, victims);
+        ProcessTree tree = ProcessTree.scan();
+        var times = new ArrayList<Long>();
+        for (Victim victim : victims) {
+            stage.setUp(victim.machine(), false);
+            times.add(Time.now());
+            signal.accept(victim.machine(), tree);
+        }
+        var hits = new ArrayList<Hit>();
+        for (int i = 0; i < victims.size(); i++) {
+            hits.add(record(index, event, List.of(victims.get(i)), times.get(i), oneIn));
+        }
+        if (event.action() == Action.POWER_OFF || event.action() == Action.PAUSE) {
+            ProcessTree withAppsStartedSince = ProcessTree.scan();
+            victims.forEach(victim -> victim.machine().freeze(withAppsStartedSince));
+        }
+        for (int i = 0; i < victims.size() && (event.forS() != null || event.action() == Action.DRAIN); i++) {
+            Victim victim = victims.get(i);
+            Hit hit = hits.get(i);
+            boolean asked = i < MOST_ASKED;
+            stage.tasks().start(() -> bringBack(event, victim.machine(), hit, asked));
+        }
+    }
+
+    private void bringBack(Event event, Machine machine, Hit hit, boolean asked)
+            throws IOException, InterruptedException {
+        if (event.action() == Action.PAUSE) {
+            Time.sleepUntil(end(event, hit));
+            long thawed = Time.now();
+            machine.thaw();
+            stage.setUp(machine, true);
+            if (asked) {
+                stage.observer().views().askServing(machine.name());
+            }
+            lift(hit, thawed);
+        } else {
+            int exitCode = machine.awaitExit();
+            if (event.action() == Action.DRAIN && exitCode != 0) {
+                stage.progress().trouble(machine.name() + " exited " + exitCode + " after SIGTERM");
+            }
+            if (event.forS() != null) {
+                restart(event, machine, hit);
+            }
+        }
+        machine.release();
+    }
+
+    private void restart(Event event, Machine machine, Hit hit) throws IOException, InterruptedException {
+        Time.sleepUntil(end(event, hit));
+        if (event.action() == Action.RESTART_EMPTY) {
+            machine.wipeDisk();
+        }
+        long launched = Time.now();
+        stage.start(machine);
+        lift(hit, Time.now());
+        if (machine.role() == Role.STORE) {
+            stage.observer().bucketReturned();
+        } else if (machine.role() == Role.EDGE) {
+            stage.observer()
+                    .awaitServing(machine.name(), stage.observer().directory().oneHostnamePerBox(), launched);
+        }
+    }
+
+    private void impair(int index, Event event, List<Victim> victims, Impairment impairment)
+            throws InterruptedException {
+        int oneIn = probeOneIn(event, victims);
+        long at = Time.now();
+        stage.fleet().control().impose(impairment);
+        Hit hit = record(index, event, victims, at, oneIn);
+        Time.sleepUntil(end(event, hit));
+        if (event.action() == Action.CUT_BUCKET && oneIn > 0) {
+            victims.stream()
+                    .limit(MOST_ASKED)
+                    .forEach(victim ->
+                            stage.observer().views().askServing(victim.names().getFirst()));
+        }
+        stage.fleet().control().lift(impairment);
+        lift(hit, Time.now());
+        if (isOutage(event, victims)) {
+            stage.observer().bucketReturned();
+        }
+    }
+
+    private void cutEdges(int index, Event event, List<Victim> victims) throws InterruptedException {
+        int oneIn = probeOneIn(event, victims);
+        long at = Time.now();
+        victims.forEach(victim -> victim.nodes().forEach(Node::cutFromEdges));
+        Hit hit = record(index, event, victims, at, oneIn);
+        Time.sleepUntil(end(event, hit));
+        long mended = Time.now();
+        victims.forEach(victim -> victim.nodes().forEach(Node::reconnectToEdges));
+        lift(hit, mended);
+    }
+
+    /** When every box loses the bucket, that is an outage, and the traffic measures it. */
+    private boolean isOutage(Event event, List<Victim> victims) {
+        return event.action() == Action.CUT_BUCKET
+                && victims.getFirst().machine().role() == Role.BOX
+                && Picker.boxes(victims)
+                        >= stage.fleet().machines(Role.BOX).stream()
+                                .filter(Machine::isFree)
+                                .mapToInt(machine -> machine.nodes().size())
+                                .sum();
+    }
+
+    private int probeOneIn(Event event, List<Victim> victims) {
+        if (!event.action().darkens() || victims.getFirst().machine().role() != Role.BOX || isOutage(event, victims)) {
+            return 0;
+        }
+        long hostnames = (long) Picker.boxes(victims)
+                * stage.scenario().hostnames()
+                / stage.scenario().boxes();
+        return ProbeSample.oneIn(hostnames, stage.scenario().edges());
+    }
+
+    private Hit record(int index, Event event, List<Victim> victims, long at, int oneIn) {
+        var hit = new Hit(at, new ArrayList<>(), new ArrayList<>());
+        for (Victim victim : victims) {
+            Role role = victim.machine().role();
+            for (String node : victim.names()) {
+                int id = ids.getAndIncrement();
+                hit.ids().add(id);
+                stage.recorder().note(new Note.Fault(id, index, at, event.action(), role, node, oneIn));
+                if (oneIn > 0) {
+                    hit.watches().add(stage.observer().prober().watch(node, oneIn));
+                }
+            }
+        }
+        stage.observer().faultHappened();
+        return hit;
+    }
+
+    private void lift(Hit hit, long at) {
+        hit.ids().forEach(id -> stage.recorder().note(new Note.Lifted(id, at)));
+        hit.watches().forEach(Watch::lift);
+        stage.observer().faultHappened();
+    }
+
+    private static long end(Event event, Hit hit) {
+        return hit.at() + Time.of(Objects.requireNonNull(event.forS()));
+    }
+}

@@ -1,0 +1,103 @@
+package lamplighter.drill.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import lamplighter.drill.fleet.Fleet;
+import lamplighter.drill.fleet.Layout;
+import lamplighter.drill.fleet.Machine;
+import lamplighter.drill.fleet.Meters;
+import lamplighter.drill.observe.Observer;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.RecordDir;
+import lamplighter.drill.record.Recorder;
+import lamplighter.drill.record.Time;
+import lamplighter.drill.scenario.Attachment.Edge;
+import lamplighter.drill.scenario.Role;
+import lamplighter.drill.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a scenario on processes of this machine, and leaves its record. */
+public record LocalDrill(
+        Path launcher, Layout layout, @Nullable Path appCommand, RecordDir dir, PrintWriter progressOut) {
+    private static final long USAGE_PERIOD = 60 * Time.SECOND;
+    private static final long SERVING_PERIOD = 20 * Time.SECOND;
+
+    /** The store and the drill read one clock, but the audit log drops the microseconds. */
+    private static final long CLOCK_TOLERANCE = 2 * Time.MILLISECOND;
+
+    public void run() throws IOException, InterruptedException {
+        Scenario scenario = layout.scenario();
+        List<String> hostnames = Stage.hostnames(0, scenario.hostnames());
+        try (var recorder = new Recorder(dir)) {
+            var progress = new Progress(progressOut, recorder);
+            try (var fleet = new Fleet(launcher, layout, appCommand, dir, progress::trouble);
+                    var observer =
+                            new Observer(recorder, edges(fleet), hostnames, scenario.traffic(), scenario.seed());
+                    var tasks = new Tasks(progress::trouble)) {
+                recorder.note(setup(scenario, fleet));
+                var stage = new Stage(scenario, fleet, observer, recorder, progress, tasks);
+                new BringUp(stage).run(dir.audit(), hostnames);
+                play(stage);
+            }
+        }
+    }
+
+    private static void play(Stage stage) throws InterruptedException {
+        var meters = new Meters(stage.fleet(), stage.recorder());
+        long start = Time.now() + Observer.WARM_UP;
+        stage.progress().say("every hostname is bound; warming up");
+        stage.progress().startsAt(start);
+        new Script(stage).play(start);
+        var random = new Random(stage.scenario().seed());
+        stage.tasks().start(() -> {
+            Time.sleepUntil(start);
+            stage.tasks().every(Time.SECOND, meters::readStore);
+            stage.tasks().every(USAGE_PERIOD, meters::readProcesses);
+            stage.tasks().every(SERVING_PERIOD, () -> {
+                List<Machine> boxes = stage.fleet().machines(Role.BOX);
+                stage.observer()
+                        .views()
+                        .askServing(boxes.get(random.nextInt(boxes.size())).name());
+            });
+            Time.sleep(Progress.PERIOD);
+            stage.tasks()
+                    .every(
+                            Progress.PERIOD,
+                            () -> stage.progress()
+                                    .say("%s, bucket %,d/s"
+                                            .formatted(stage.observer().progress(), meters.bucketRps())));
+        });
+        stage.observer().run(start, start + Time.of(stage.scenario().durationS()));
+        meters.readProcesses();
+    }
+
+    private static List<Edge> edges(Fleet fleet) {
+        return fleet.machines(Role.EDGE).stream()
+                .map(machine -> machine.nodes().getFirst())
+                .map(node -> new Edge(node.name(), node.listen(), node.admin()))
+                .toList();
+    }
+
+    private static Note.Setup setup(Scenario scenario, Fleet fleet) {
+        List<Integer> sizes = fleet.machines(Role.BOX).stream()
+                .map(machine -> machine.nodes().size())
+                .toList();
+        return new Note.Setup(
+                scenario.about(),
+                scenario.seed(),
+                scenario.settings(),
+                scenario.boxes(),
+                scenario.hostnames(),
+                edges(fleet).stream().map(Edge::name).toList(),
+                /* attached= */ false,
+                sizes.stream().reduce(1, Math::max),
+                (int) sizes.stream().filter(size -> size == 1).count(),
+                1,
+                Observer.surveyRps(scenario.traffic()),
+                0,
+                CLOCK_TOLERANCE);
+    }
+}
