@@ -1,0 +1,66 @@
+package lamplighter.cli;
+
+import java.util.List;
+import lamplighter.box.guard.GuardCommand;
+import lamplighter.cli.cluster.ClusterCommand;
+import lamplighter.cli.cluster.InitCommand;
+import lamplighter.cli.cluster.RecoverCommand;
+import lamplighter.cli.fleet.BoxesCommand;
+import lamplighter.cli.fleet.DrainCommand;
+import lamplighter.cli.fleet.EvictCommand;
+import lamplighter.cli.fleet.StatusCommand;
+import lamplighter.cli.fleet.UndrainCommand;
+import lamplighter.cli.hosts.AppsCommand;
+import lamplighter.cli.hosts.HostsCommand;
+import lamplighter.cli.up.UpCommand;
+import lamplighter.node.doctor.DoctorCommand;
+import lamplighter.store.StoreCommand;
+
+/** The subcommands, in the order of the help. A class is loaded only when its command is made. */
+final class Commands {
+    private static final List<String> NAMES = List.of(
+            "up",
+            "init",
+            "hosts",
+            "apps",
+            "status",
+            "boxes",
+            "drain",
+            "undrain",
+            "evict",
+            "cluster",
+            "doctor",
+            "recover",
+            "store",
+            "guard",
+            "completion");
+
+    private Commands() {}
+
+    /** The command of that name; or else all of them, for the help and for suggestions. */
+    static List<Object> forFirstArgument(String argument) {
+        List<String> names = NAMES.contains(argument) ? List.of(argument) : NAMES;
+        return names.stream().map(Commands::make).toList();
+    }
+
+    private static Object make(String name) {
+        return switch (name) {
+            case "up" -> new UpCommand();
+            case "init" -> new InitCommand();
+            case "hosts" -> new HostsCommand();
+            case "apps" -> new AppsCommand();
+            case "status" -> new StatusCommand();
+            case "boxes" -> new BoxesCommand();
+            case "drain" -> new DrainCommand();
+            case "undrain" -> new UndrainCommand();
+            case "evict" -> new EvictCommand();
+            case "cluster" -> new ClusterCommand();
+            case "doctor" -> new DoctorCommand();
+            case "recover" -> new RecoverCommand();
+            case "store" -> new StoreCommand();
+            case "guard" -> new GuardCommand();
+            case "completion" -> new CompletionCommand();
+            default -> throw new IllegalArgumentException("no command " + name);
+        };
+    }
+}

@@ -1,0 +1,33 @@
+package lamplighter.cli;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** Gives every flag a variable: {@code --idle-timeout} is {@code LAMPLIGHTER_IDLE_TIMEOUT}. The flag wins. */
+record EnvironmentDefaults(Map<String, String> environment, List<String> arguments) implements IDefaultValueProvider {
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+        if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+            return null;
+        }
+        String flag = option.longestName();
+        String value = environment.get(
+                "LAMPLIGHTER_" + flag.substring(2).replace('-', '_').toUpperCase(Locale.ROOT));
+        // Picocli sets a switch to the opposite of its default, so one that is given must have none.
+        if (value == null || value.isEmpty() || arguments.contains(flag)) {
+            return null;
+        }
+        return !option.typeInfo().isBoolean()
+                ? value
+                : switch (value.toLowerCase(Locale.ROOT)) {
+                    case "1", "yes", "on" -> "true";
+                    case "0", "no", "off" -> "false";
+                    default -> value;
+                };
+    }
+}

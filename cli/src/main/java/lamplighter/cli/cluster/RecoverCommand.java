@@ -1,0 +1,34 @@
+package lamplighter.cli.cluster;
+
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.cli.common.Words;
+import lamplighter.protocol.operator.Recovery;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "recover",
+        description = {
+            "Makes a restored or damaged bucket safe again.",
+            "It fences every box, waits out the longest lease, and raises every generation above any that was issued."
+                    + " Nothing is served for about half a minute; then the boxes rejoin by themselves."
+        },
+        footer = "%nExample:%n  lamplighter recover --bucket s3://fleet")
+public final class RecoverCommand extends ReportingCommand {
+    @Override
+    protected int run() {
+        createBucket();
+        Recovery.Result result = await(context -> Recovery.run(context, progress()));
+        var json = object().put("generation_floor", result.floor())
+                .put("boxes_fenced", result.boxesFenced())
+                .put("hostnames", result.hostnames());
+        result.losses().forEach(json.putArray("losses")::add);
+        var text = new StringBuilder("Recovered %s, after fencing %s. Every generation from now on is above %d."
+                .formatted(
+                        Words.count(result.hostnames(), "hostname"),
+                        Words.count(result.boxesFenced(), "box"),
+                        result.floor()));
+        result.losses().forEach(loss -> text.append("%nNote: %s.".formatted(loss)));
+        report(json, text);
+        return 0;
+    }
+}

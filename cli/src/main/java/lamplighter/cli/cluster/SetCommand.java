@@ -1,0 +1,41 @@
+package lamplighter.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import lamplighter.cli.common.OperatorCommand;
+import lamplighter.protocol.operator.ClusterSettings;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "set",
+        description = "Changes settings. A running fleet follows within seconds.",
+        footer = {
+            "%nKeys:",
+            "  lease=D|auto      2s to 20s. Shorter fails over sooner; longer rides out longer outages of the bucket.",
+            "  budget=N          The requests a second that the bucket takes before it throttles.",
+            "  rebalance=on|off  Whether hostnames move to even out the load.",
+            "  witness=on|off    Whether edges witness leases: faster failover, at the price of trusting an edge.",
+            "  slots=N           How many objects new apps are spread over. It can only be raised.",
+            "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
+        })
+final class SetCommand extends OperatorCommand {
+    @Parameters(arity = "1..*", paramLabel = "KEY=VALUE", description = "One of the keys below.")
+    private List<String> pairs;
+
+    @Override
+    protected int run() {
+        SettingsEdit edit;
+        try {
+            edit = new SettingsEdit(pairs);
+        } catch (IllegalArgumentException e) {
+            throw wrongUsage(requireNonNull(e.getMessage()));
+        }
+        // First, because it is the only one that can be refused.
+        edit.slots().ifPresent(limit -> change(changes -> changes.raiseSlotLimit(limit)));
+        await(context -> ClusterSettings.set(context, edit::applyTo));
+        out().println("Set " + String.join(" ", pairs) + ".");
+        return 0;
+    }
+}

@@ -1,0 +1,44 @@
+package lamplighter.cli.common;
+
+import lamplighter.node.Parsing;
+import lamplighter.protocol.catalog.AppName;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.Hostname;
+import lamplighter.protocol.cluster.Profile;
+
+/** Checks names and numbers while the arguments are parsed, so that a bad one is wrong usage and changes nothing. */
+public final class Converters {
+    private Converters() {}
+
+    public static final class Host extends Parsing<String> {
+        public Host() {
+            super(Hostname::normalise);
+        }
+    }
+
+    public static final class App extends Parsing<String> {
+        public App() {
+            super(AppName::check);
+        }
+    }
+
+    public static final class Box extends Parsing<String> {
+        public Box() {
+            super(name -> Profile.checkName("box", name));
+        }
+    }
+
+    public static final class Slots extends Parsing<Integer> {
+        public Slots() {
+            super(text -> wholeNumber("slots", text, 1, CatalogHead.MAX_SLOTS));
+        }
+    }
+
+    public static int wholeNumber(String what, String text, int least, int most) {
+        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < least || Integer.parseInt(text) > most) {
+            throw new IllegalArgumentException(
+                    "%s must be a whole number from %d to %d, not '%s'".formatted(what, least, most, text));
+        }
+        return Integer.parseInt(text);
+    }
+}

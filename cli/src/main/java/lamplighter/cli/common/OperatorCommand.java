@@ -1,0 +1,114 @@
+package lamplighter.cli.common;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Clock;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import lamplighter.node.BucketOptions;
+import lamplighter.node.LogFormat;
+import lamplighter.node.Logs;
+import lamplighter.node.Node;
+import lamplighter.node.Role;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.operator.HostChanges;
+import lamplighter.s3.Location;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A command that needs only the bucket: it runs an operator's action, waits for it, and prints text or JSON. */
+public abstract class OperatorCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private BucketOptions bucket;
+
+    private @Nullable Node node;
+    private @Nullable ProgressBar progress;
+
+    /** Returns the exit code. */
+    protected abstract int run() throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        Logs.install(LogFormat.TEXT, System.Logger.Level.WARNING, Clock.systemUTC());
+        try {
+            return run();
+        } finally {
+            if (node != null) {
+                node.close();
+            }
+        }
+    }
+
+    /** Made on first use, so that bad input is refused without a connection. */
+    protected final Node node() {
+        if (node == null) {
+            node = new Node(Role.CLI, spec.name(), bucket.config(), Clock.systemUTC());
+        }
+        return node;
+    }
+
+    /** Starts the action on the protocol thread, and throws what it fails with. */
+    protected final <T> T await(Function<Context, CompletableFuture<T>> action) {
+        Context context = node().context();
+        try {
+            return CompletableFuture.completedFuture(context)
+                    .thenComposeAsync(action, context.scheduler())
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        } finally {
+            progress().clear();
+        }
+    }
+
+    /** Changes the catalog, and deletes the pages that this replaced before the process exits. */
+    protected final <T> T change(Function<HostChanges, CompletableFuture<T>> action) {
+        return await(context -> {
+            var changes = new HostChanges(context);
+            return action.apply(changes).thenCompose(result -> changes.tidied().thenApply(_ -> result));
+        });
+    }
+
+    protected final synchronized ProgressBar progress() {
+        if (progress == null) {
+            progress = new ProgressBar(err());
+        }
+        return progress;
+    }
+
+    protected final void createBucket() {
+        node().createBucket().ifPresent(failure -> {
+            throw new IllegalStateException("cannot reach or make " + location() + ": " + failure.reason());
+        });
+    }
+
+    protected final Location location() {
+        return bucket.location();
+    }
+
+    protected final PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+
+    protected final PrintWriter err() {
+        return spec.commandLine().getErr();
+    }
+
+    protected final ParameterException wrongUsage(String message) {
+        return new ParameterException(spec.commandLine(), message);
+    }
+
+    protected static ObjectNode object() {
+        return JsonNodeFactory.instance.objectNode();
+    }
+}

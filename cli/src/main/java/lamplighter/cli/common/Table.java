@@ -1,0 +1,36 @@
+package lamplighter.cli.common;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Rows of text in columns as wide as their widest cells. */
+public final class Table {
+    private final List<String[]> rows = new ArrayList<>();
+
+    /** A null cell shows as a dash. */
+    public Table row(@Nullable Object... cells) {
+        rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, "-")).toArray(String[]::new));
+        return this;
+    }
+
+    @Override
+    public String toString() {
+        int[] widths = new int[rows.stream().mapToInt(row -> row.length).max().orElse(0)];
+        for (String[] row : rows) {
+            for (int i = 0; i < row.length - 1; i++) {
+                widths[i] = Math.max(widths[i], row[i].length());
+            }
+        }
+        var text = new StringBuilder();
+        for (String[] row : rows) {
+            text.append(text.isEmpty() ? "" : System.lineSeparator());
+            for (int i = 0; i < row.length; i++) {
+                text.append(row[i]).repeat(' ', i == row.length - 1 ? 0 : widths[i] - row[i].length() + 2);
+            }
+        }
+        return text.toString();
+    }
+}

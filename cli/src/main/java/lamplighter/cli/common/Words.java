@@ -1,0 +1,38 @@
+package lamplighter.cli.common;
+
+import java.time.Duration;
+import java.util.Locale;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.time.StoreTime;
+
+/** Numbers and times as a person reads them. */
+public final class Words {
+    private Words() {}
+
+    public static String number(long value) {
+        return String.format(Locale.ROOT, "%,d", value);
+    }
+
+    /** {@code 1 box}, {@code 40,000 hostnames}. */
+    public static String count(long value, String noun) {
+        return number(value) + " " + noun + (value == 1 ? "" : noun.endsWith("x") ? "es" : "s");
+    }
+
+    /** In its two largest units: {@code 42s}, {@code 3m05s}, {@code 2d04h}. */
+    public static String span(Duration span) {
+        if (span.toMinutes() == 0) {
+            return span.toSeconds() + "s";
+        }
+        if (span.toHours() == 0) {
+            return "%dm%02ds".formatted(span.toMinutes(), span.toSecondsPart());
+        }
+        return span.toDays() == 0
+                ? "%dh%02dm".formatted(span.toHours(), span.toMinutesPart())
+                : "%dd%02dh".formatted(span.toDays(), span.toHoursPart());
+    }
+
+    /** Both moments are the store's, so this machine's clock plays no part. */
+    public static String moment(StoreTime moment, StoreTime now) {
+        return moment + " (" + span(Spans.max(Duration.ZERO, now.since(moment))) + " ago)";
+    }
+}

@@ -1,0 +1,84 @@
+package lamplighter.cli.fleet;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.cli.common.Table;
+import lamplighter.cli.common.Words;
+import lamplighter.node.Durations;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.BoxReport;
+import lamplighter.protocol.operator.Listing;
+import lamplighter.protocol.roster.Member;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "boxes",
+        description = "Lists the boxes with their state, load, lease and version.",
+        footer = "%nExample:%n  lamplighter boxes")
+public final class BoxesCommand extends ReportingCommand {
+    @Override
+    protected int run() {
+        Listing listing = await(context -> Listing.read(context, progress()));
+        Map<String, Long> hostnames = listing.hostnames().stream()
+                .map(entry -> entry.standing().server())
+                .filter(Objects::nonNull)
+                .collect(Collectors.groupingBy(Member::box, Collectors.counting()));
+        var json = object();
+        var boxes = json.putArray("boxes");
+        var table = new Table()
+                .row(
+                        "BOX",
+                        "POOL",
+                        "STATE",
+                        "HOSTNAMES",
+                        "SLOTS",
+                        "WEIGHT",
+                        "LAST BEAT",
+                        "LEASE",
+                        "UP",
+                        "VERSION",
+                        "ADDRESS");
+        for (BoxReport box : listing.boxes()) {
+            long served = hostnames.getOrDefault(box.name(), 0L);
+            var entry = boxes.addObject()
+                    .put("box", box.name())
+                    .put("state", box.state())
+                    .put("drained", box.drained())
+                    .put("hostnames", served);
+            Beat beat = box.beat();
+            if (beat == null) {
+                table.row(box.name(), null, box.state() + (box.drained() ? ", drained" : ""), served, null);
+                continue;
+            }
+            Profile profile = beat.profile();
+            entry.put("incarnation", beat.incarnation())
+                    .put("pool", profile.pool())
+                    .put("address", profile.address())
+                    .put("weight", profile.weight())
+                    .put("version", profile.version())
+                    .put("slots", beat.load().slots())
+                    .put("beat_age_ms", box.beatAge().toMillis())
+                    .put("lease_ms", beat.leaseMillis())
+                    .put("witnessed", beat.witness() != null)
+                    .put("uptime_ms", beat.uptimeMillis());
+            table.row(
+                    box.name(),
+                    profile.pool(),
+                    box.state(),
+                    served,
+                    beat.load().slots(),
+                    profile.weight(),
+                    Words.span(box.beatAge()) + " ago",
+                    Durations.format(beat.lease()) + (beat.witness() == null ? "" : " witnessed"),
+                    Words.span(Duration.ofMillis(beat.uptimeMillis())),
+                    profile.version(),
+                    profile.address());
+        }
+        report(json, table);
+        return 0;
+    }
+}

@@ -1,0 +1,134 @@
+package lamplighter.cli.fleet;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.cli.common.Table;
+import lamplighter.cli.common.Words;
+import lamplighter.node.Durations;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.operator.BoxReport;
+import lamplighter.protocol.operator.Status;
+import lamplighter.protocol.roster.Roster;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "status",
+        description = "Sums up the fleet. Exits 1 while any hostname lacks a live owner.",
+        footer = "%nExample:%n  lamplighter status || lamplighter hosts list --dark")
+public final class StatusCommand extends ReportingCommand {
+    private static final int DEPARTURES_SHOWN = 3;
+
+    @Override
+    protected int run() {
+        Status status = await(context -> Status.read(context, progress()));
+        report(json(status), text(status));
+        return status.allServed() ? 0 : 1;
+    }
+
+    private static ObjectNode json(Status status) {
+        Roster roster = status.roster();
+        var json = object().put("ok", status.allServed())
+                .put("settled", status.settled())
+                .put("halted", roster.halt())
+                .put("hostnames", status.catalog().hostnames())
+                .put("dark", status.darkHostnames())
+                .put("slots", roster.slots())
+                .put("moving_slots", status.movingSlots())
+                .put("unread_slots", status.unreadSlots())
+                .put("boxes", roster.members().size())
+                .put("epoch", roster.epoch())
+                .put("lease_ms", roster.timings().lease().toMillis());
+        tally(status.boxes(), BoxReport::state).forEach(json.putObject("states")::put);
+        tally(beating(status), box -> profile(box).version()).forEach(json.putObject("versions")::put);
+        tally(beating(status), box -> profile(box).pool()).forEach(json.putObject("pools")::put);
+        return json;
+    }
+
+    private static String text(Status status) {
+        Roster roster = status.roster();
+        var summary = new Table();
+        if (roster.halt() != null) {
+            summary.row("HALTED", roster.halt());
+        }
+        summary.row("Hostnames", Words.number(status.catalog().hostnames()) + ", " + darkness(status))
+                .row("Slots", Words.number(roster.slots()) + ", " + movement(status))
+                .row("Boxes", status.boxes().isEmpty() ? "none" : phrase(tally(status.boxes(), BoxReport::state)))
+                .row(
+                        "Lease",
+                        Durations.format(roster.timings().lease())
+                                + (roster.settings().witness() ? ", witnessed" : ""))
+                .row("Epoch", roster.epoch());
+        roster.departures().reversed().stream()
+                .limit(DEPARTURES_SHOWN)
+                .forEach(gone -> summary.row(
+                        "Left",
+                        "%s at %s: %s".formatted(gone.box(), Words.moment(gone.at(), status.now()), gone.cause())));
+        status.examples()
+                .forEach(dark -> summary.row(
+                        "Dark", dark.row().hostname() + ": " + dark.standing().whyDark()));
+        return beating(status).isEmpty() ? summary.toString() : "%s%n%n%s".formatted(summary, pools(status));
+    }
+
+    private static Table pools(Status status) {
+        var table = new Table().row("POOL", "BOXES", "SERVING", "SLOTS", "FULLEST", "OLDEST BEAT", "VERSIONS");
+        beating(status).stream()
+                .collect(Collectors.groupingBy(box -> profile(box).pool(), TreeMap::new, Collectors.toList()))
+                .forEach((pool, boxes) -> {
+                    var slots = boxes.stream()
+                            .mapToInt(box -> requireNonNull(box.beat()).load().slots())
+                            .summaryStatistics();
+                    table.row(
+                            pool,
+                            boxes.size(),
+                            boxes.stream()
+                                    .filter(box -> box.state().equals(BoxState.SERVING.text()))
+                                    .count(),
+                            slots.getSum(),
+                            slots.getMax(),
+                            Words.span(Collections.max(boxes, Comparator.comparing(BoxReport::beatAge))
+                                    .beatAge()),
+                            phrase(tally(boxes, box -> "on " + profile(box).version())));
+                });
+        return table;
+    }
+
+    private static String darkness(Status status) {
+        return status.darkHostnames() == 0
+                ? "none dark"
+                : (status.unreadSlots() > 0 ? "at least " : "") + Words.number(status.darkHostnames()) + " dark";
+    }
+
+    private static String movement(Status status) {
+        return status.movingSlots() == 0 && status.unreadSlots() == 0
+                ? "none moving"
+                : (status.unreadSlots() > 0 ? "at least " : "") + Words.number(status.movingSlots()) + " moving";
+    }
+
+    private static List<BoxReport> beating(Status status) {
+        return status.boxes().stream().filter(box -> box.beat() != null).toList();
+    }
+
+    private static Profile profile(BoxReport box) {
+        return requireNonNull(box.beat()).profile();
+    }
+
+    private static Map<String, Long> tally(List<BoxReport> boxes, Function<BoxReport, String> key) {
+        return boxes.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.counting()));
+    }
+
+    private static String phrase(Map<String, Long> tally) {
+        return tally.entrySet().stream()
+                .map(entry -> Words.number(entry.getValue()) + " " + entry.getKey())
+                .collect(Collectors.joining(", "));
+    }
+}

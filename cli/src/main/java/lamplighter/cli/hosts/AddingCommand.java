@@ -1,0 +1,34 @@
+package lamplighter.cli.hosts;
+
+import java.util.List;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.cli.common.Words;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.HostChanges;
+import picocli.CommandLine.Option;
+
+/** What {@code hosts add} and {@code hosts import} share. */
+abstract class AddingCommand extends ReportingCommand {
+    @Option(names = "--replace", description = "Takes a hostname from the app that has it.")
+    private boolean replace;
+
+    @Option(names = "--dry-run", description = "Checks everything, and writes nothing.")
+    private boolean dryRun;
+
+    final void add(List<Assignment> assignments) {
+        HostChanges.Added result = change(changes ->
+                dryRun ? changes.preview(assignments, replace) : changes.add(assignments, replace, progress()));
+        String text = (dryRun ? "Would add " : "Added ")
+                + Words.count(result.added(), "hostname")
+                + (result.moved() == 0
+                        ? ""
+                        : (dryRun ? " and move " : " and moved ") + Words.number(result.moved()) + " to another app")
+                + (result.unchanged() == 0 ? "." : "; " + Words.number(result.unchanged()) + " already there.");
+        report(
+                object().put("added", result.added())
+                        .put("moved", result.moved())
+                        .put("unchanged", result.unchanged())
+                        .put("dry_run", dryRun),
+                text);
+    }
+}

@@ -1,0 +1,32 @@
+package lamplighter.cli.hosts;
+
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.util.List;
+import lamplighter.cli.common.OperatorCommand;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Listing;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import picocli.CommandLine.Command;
+
+/** No name can start with a character that makes a spreadsheet's cell a formula, so none needs escaping. */
+@Command(
+        name = "export",
+        description = "Prints every hostname and its app, as the CSV that 'hosts import' reads.",
+        footer = "%nExample:%n  lamplighter hosts export > hostnames.csv")
+final class ExportCommand extends OperatorCommand {
+    @Override
+    protected int run() throws IOException {
+        List<Row> rows = await(Listing::rows);
+        var csv = new CSVPrinter(
+                new BufferedWriter(out()),
+                CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get());
+        csv.printRecord(Layout.HOSTNAME, Layout.APP);
+        for (Row row : rows) {
+            csv.printRecord(row.hostname(), row.app());
+        }
+        csv.flush();
+        return 0;
+    }
+}

@@ -1,0 +1,57 @@
+package lamplighter.cli.hosts;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import lamplighter.cli.common.Table;
+import lamplighter.cli.common.Words;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.operator.Explanation;
+import lamplighter.protocol.operator.Standing;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Member;
+
+/** The part that {@code hosts show} and {@code apps show} share: who serves it or why nobody does, and its last move. */
+record Ownership(Explanation explanation) {
+    ObjectNode addTo(ObjectNode json) {
+        Standing standing = explanation.standing();
+        Member server = standing.server();
+        Binding binding = explanation.binding();
+        json.put("box", server == null ? null : server.box())
+                .put("incarnation", server == null ? null : server.incarnation())
+                .put("address", server == null ? null : server.profile().address())
+                .put("generation", binding == null ? null : binding.generation())
+                .put("slot", explanation.rows().getFirst().slot())
+                .put("dark", standing.isDark());
+        if (standing.isDark()) {
+            json.put("why_dark", standing.whyDark()).put("dark_since", Objects.toString(standing.since(), null));
+        }
+        if (binding != null && binding.generation() > 0) {
+            json.putObject("last_move")
+                    .put("cause", binding.cause())
+                    .put("at", binding.since().toString());
+        }
+        return json;
+    }
+
+    Table addTo(Table table) {
+        Standing standing = explanation.standing();
+        Member server = standing.server();
+        Binding binding = explanation.binding();
+        if (server != null) {
+            Profile profile = server.profile();
+            table.row("Box", "%s in pool %s, at %s".formatted(profile.box(), profile.pool(), profile.address()))
+                    .row("Incarnation", server.incarnation());
+        } else {
+            table.row("Dark", standing.whyDark());
+            if (standing.since() != null) {
+                table.row("Dark since", Words.moment(standing.since(), explanation.now()));
+            }
+        }
+        table.row("Slot", explanation.rows().getFirst().slot());
+        if (binding != null && binding.generation() > 0) {
+            table.row("Generation", binding.generation())
+                    .row("Last moved", Words.moment(binding.since(), explanation.now()) + ": " + binding.cause());
+        }
+        return table;
+    }
+}

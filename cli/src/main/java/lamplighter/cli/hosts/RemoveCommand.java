@@ -1,0 +1,28 @@
+package lamplighter.cli.hosts;
+
+import java.util.List;
+import lamplighter.cli.common.Converters;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.cli.common.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "remove",
+        description = "Removes hostnames. Their apps keep their state.",
+        footer = "%nExample:%n  lamplighter hosts remove shop.example.com")
+final class RemoveCommand extends ReportingCommand {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "HOSTNAME",
+            converter = Converters.Host.class,
+            description = "A name or a wildcard, as it was added.")
+    private List<String> hostnames;
+
+    @Override
+    protected int run() {
+        int removed = change(changes -> changes.remove(hostnames, progress()));
+        report(object().put("removed", removed), "Removed " + Words.count(removed, "hostname") + ".");
+        return 0;
+    }
+}

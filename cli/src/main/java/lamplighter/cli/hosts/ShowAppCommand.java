@@ -1,0 +1,54 @@
+package lamplighter.cli.hosts;
+
+import java.util.List;
+import java.util.OptionalInt;
+import lamplighter.cli.common.Converters;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.cli.common.Table;
+import lamplighter.cli.common.Words;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Explanation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "show",
+        description = "Shows an app's hostnames, its box and the size of its state.",
+        footer = "%nExample:%n  lamplighter apps show shop")
+final class ShowAppCommand extends ReportingCommand {
+    @Parameters(paramLabel = "APP", converter = Converters.App.class, description = "The app's name.")
+    private String app;
+
+    @Override
+    protected int run() {
+        Explanation explanation = await(context -> Explanation.ofApp(context, app));
+        List<String> live = hostnames(explanation, Row.Status.LIVE);
+        List<String> removed = hostnames(explanation, Row.Status.REMOVED);
+        String status = !live.isEmpty() ? "live" : !removed.isEmpty() ? "dormant" : "deleted";
+        OptionalInt state = explanation.stateBytes();
+
+        var json = object().put("app", app).put("status", status);
+        live.forEach(json.putArray("hostnames")::add);
+        removed.forEach(json.putArray("removed_hostnames")::add);
+        json.put("state_bytes", state.isPresent() ? state.getAsInt() : null);
+
+        var table = new Table()
+                .row("App", app + " (" + status + ")")
+                .row("Hostnames", live.isEmpty() ? "none" : String.join(", ", live));
+        if (!removed.isEmpty()) {
+            table.row("Removed", String.join(", ", removed));
+        }
+        table.row("State", state.isPresent() ? Words.count(state.getAsInt(), "byte") : "none");
+
+        var ownership = new Ownership(explanation);
+        report(ownership.addTo(json), ownership.addTo(table));
+        return 0;
+    }
+
+    private static List<String> hostnames(Explanation explanation, Row.Status status) {
+        return explanation.rows().stream()
+                .filter(row -> row.status() == status)
+                .map(Row::hostname)
+                .toList();
+    }
+}

@@ -1,0 +1,36 @@
+package lamplighter.cli.hosts;
+
+import lamplighter.cli.common.Converters;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.cli.common.Table;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Explanation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "show",
+        description = "Says who serves a hostname, or why it is dark and since when, and why it last moved.",
+        footer = "%nExample:%n  lamplighter hosts show shop.example.com")
+final class ShowCommand extends ReportingCommand {
+    @Parameters(
+            paramLabel = "HOSTNAME",
+            converter = Converters.Host.class,
+            description = "A name, also one that a wildcard covers.")
+    private String hostname;
+
+    @Override
+    protected int run() {
+        Explanation explanation = await(context -> Explanation.ofHostname(context, hostname));
+        Row row = explanation.rows().getFirst();
+        var json = object().put("hostname", hostname).put("app", row.app());
+        var table = new Table().row("Hostname", hostname);
+        if (!row.hostname().equals(hostname)) {
+            json.put("wildcard", row.hostname());
+            table.row("Wildcard", row.hostname());
+        }
+        var ownership = new Ownership(explanation);
+        report(ownership.addTo(json), ownership.addTo(table.row("App", row.app())));
+        return 0;
+    }
+}

@@ -1,0 +1,68 @@
+package lamplighter.cli.up;
+
+import java.nio.file.Path;
+import java.util.List;
+import lamplighter.cli.common.Table;
+import lamplighter.cli.common.Words;
+
+/** What {@code up} prints once the fleet serves: where everything is, and what to try. */
+final class Tour {
+    private Tour() {}
+
+    static String of(LocalFleet fleet, Path home, int hostnames) {
+        var nodes = new Table().row("  store", "pid " + fleet.pid("store"), "http://" + fleet.store());
+        for (int i = 0; i < fleet.edges().size(); i++) {
+            String name = "edge-" + (i + 1);
+            LocalFleet.Edge edge = fleet.edges().get(i);
+            nodes.row(
+                    "  " + name,
+                    "pid " + fleet.pid(name),
+                    "http://" + edge.listen() + ", status page on http://" + edge.admin());
+        }
+        fleet.boxes().forEach(box -> nodes.row("  " + box, "pid " + fleet.pid(box)));
+
+        String hostname = LocalFleet.sample(1);
+        String box = fleet.ownerOf(hostname)
+                .filter(fleet.boxes()::contains)
+                .orElse(fleet.boxes().getFirst());
+        String request =
+                "-H 'Host: " + hostname + "' http://" + fleet.edges().getFirst().listen() + "/";
+        String first = hostnames == 0 ? Shell.lamplighter(List.of("hosts", "add", hostname)) + "\n  " : "";
+        return """
+
+                Lamplighter is up, with %1$s. Logs are in %2$s.
+
+                %3$s
+
+                In another terminal:
+
+                  source %4$s
+                  %5$scurl -X POST %6$s
+
+                That added one to the app's counter. Now kill %7$s, which serves it, and ask again. Another box answers,
+                at a higher generation and with the counter intact:
+
+                  kill -9 %8$d
+                  curl --retry 20 --retry-delay 1 --fail --silent %6$s
+
+                See what happened:
+
+                  %9$s
+                  %10$s
+
+                A killed agent is sealed at once by its guard. To see a silent death, which waits out the lease,
+                freeze a box with kill -STOP instead, and wake it with kill -CONT.
+
+                Ctrl-C stops everything.""".formatted(
+                        Words.count(hostnames, "sample hostname"),
+                        home.resolve("logs"),
+                        nodes,
+                        Shell.quote(home.resolve(LocalFleet.ENV_FILE).toString()),
+                        first,
+                        request,
+                        box,
+                        fleet.pid(box),
+                        Shell.lamplighter(List.of("hosts", "show", hostname)),
+                        Shell.lamplighter(List.of("status")));
+    }
+}

@@ -1,0 +1,127 @@
+package lamplighter.cli.up;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import lamplighter.cli.common.Words;
+import lamplighter.node.Signals;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "up",
+        sortOptions = false,
+        description = {
+            "Runs a small fleet on this machine, and prints what to try.",
+            "The store, the edges and the boxes are separate processes on loopback. Ctrl-C stops them all."
+        },
+        footer = "%nExample:%n  lamplighter up --boxes 5 --hostnames 100 --dir demo")
+public final class UpCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(
+            names = "--boxes",
+            paramLabel = "N",
+            defaultValue = "3",
+            description = "How many boxes (default: ${DEFAULT-VALUE}).")
+    private int boxes;
+
+    @Option(
+            names = "--hostnames",
+            paramLabel = "N",
+            defaultValue = "12",
+            description = "How many sample hostnames (default: ${DEFAULT-VALUE}).")
+    private int hostnames;
+
+    @Option(
+            names = "--edges",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "How many edges (default: ${DEFAULT-VALUE}).")
+    private int edges;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description =
+                    "Keeps the bucket and the logs here, to carry on from next time (default: a temporary folder).")
+    private @Nullable Path dir;
+
+    @Option(
+            names = "--port",
+            paramLabel = "N",
+            defaultValue = "8080",
+            description =
+                    "The first edge's port, or the next free one; all others follow it (default: ${DEFAULT-VALUE}).")
+    private int port;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        checkRange("--boxes", boxes, 1, 1000);
+        checkRange("--hostnames", hostnames, 0, 1_000_000);
+        checkRange("--edges", edges, 1, 16);
+        checkRange("--port", port, 1024, 60_000);
+        Path home = dir == null
+                ? Files.createTempDirectory("lamplighter-")
+                : Files.createDirectories(dir).toAbsolutePath();
+        try (var lock = FileChannel.open(home.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IllegalStateException("another 'lamplighter up' is running in " + home);
+            }
+            runUntilStopped(home);
+        }
+        // Not after a failure, whose message points at the logs.
+        if (dir == null) {
+            delete(home);
+        }
+        return 0;
+    }
+
+    private void runUntilStopped(Path home) throws IOException, InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter err = spec.commandLine().getErr();
+        CompletableFuture<Void> stop = Signals.stopRequested();
+        Signals.handle("HUP", () -> stop.complete(null));
+        try (var processes = new Processes(home, stop)) {
+            err.printf(
+                    "Starting a store, %s and %s in %s ...%n",
+                    Words.count(edges, "edge"), Words.count(boxes, "box"), home);
+            var fleet = new LocalFleet(processes, home, new Ports(port));
+            fleet.start(edges, boxes, hostnames);
+            out.println(Tour.of(fleet, home, hostnames));
+            out.flush();
+            processes.reportExits(err);
+            stop.join();
+            err.println("Stopping ...");
+        } catch (CancellationException _) {
+            err.println("Stopped before the fleet was up.");
+        }
+    }
+
+    private void checkRange(String flag, int value, int least, int most) {
+        if (value < least || value > most) {
+            throw new ParameterException(spec.commandLine(), "%s must be from %d to %d".formatted(flag, least, most));
+        }
+    }
+
+    private static void delete(Path tree) throws IOException {
+        try (Stream<Path> paths = Files.walk(tree)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+}
