@@ -13,6 +13,8 @@ import lamplighter.cli.fleet.UndrainCommand;
 import lamplighter.cli.hosts.AppsCommand;
 import lamplighter.cli.hosts.HostsCommand;
 import lamplighter.cli.up.UpCommand;
+import lamplighter.drill.CheckCommand;
+import lamplighter.drill.DrillCommand;
 import lamplighter.node.doctor.DoctorCommand;
 import lamplighter.store.StoreCommand;
 
@@ -33,6 +35,8 @@ final class Commands {
             "recover",
             "store",
             "guard",
+            "drill",
+            "check",
             "completion");
 
     private Commands() {}
@@ -59,6 +63,8 @@ final class Commands {
             case "recover" -> new RecoverCommand();
             case "store" -> new StoreCommand();
             case "guard" -> new GuardCommand();
+            case "drill" -> new DrillCommand();
+            case "check" -> new CheckCommand();
             case "completion" -> new CompletionCommand();
             default -> throw new IllegalArgumentException("no command " + name);
         };
