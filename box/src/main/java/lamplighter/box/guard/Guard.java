@@ -34,6 +34,7 @@ final class Guard implements Runner.Listener {
     private final Pipe<ToAgent> agent;
     private @Nullable GuardedApps apps;
     private @Nullable String incarnation;
+    private boolean warm;
     private boolean ending;
 
     /** Made, like all the rest, on the context's thread. */
@@ -84,20 +85,22 @@ final class Guard implements Runner.Listener {
     }
 
     private void follow(ToGuard.Lease lease) {
-        if (incarnation == null) {
+        var until = new LocalTick(lease.untilNanos());
+        if (!warm && context.now().isBefore(until)) {
             warmUp();
         }
         if (apps != null) {
             if (!lease.incarnation().equals(incarnation)) {
                 apps.killLeftovers();
             }
-            apps.leaseEnds(new LocalTick(lease.untilNanos()));
+            apps.leaseEnds(until);
         }
         incarnation = lease.incarnation();
     }
 
     /** One read loads the credentials and the code of the seal now, when nobody is waiting for it. */
     private void warmUp() {
+        warm = true;
         Reading.object(context, Beat.key(box), found -> {
             if (found != null) {
                 Beat.decode(found.body());

@@ -1,0 +1,114 @@
+package lamplighter.box;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import lamplighter.box.apps.HostedApps;
+import lamplighter.node.Node;
+import lamplighter.node.admin.AdminServer;
+import lamplighter.node.admin.Exchange;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.box.Box;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.catalog.SlotRows;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.roster.Roster;
+
+/** What a box tells its admin port about itself. */
+final class AdminRoutes {
+    private static final String JSON = "application/json";
+
+    private final Node node;
+    private final Box box;
+    private final HostedApps apps;
+    private final SlotRows catalog;
+
+    /** Weak, because 3,000 members make 300 KB, which an agent that nobody asks should not keep. */
+    private WeakReference<Rendered> members = new WeakReference<>(null);
+
+    private record Rendered(Roster roster, byte[] json) {}
+
+    record Members(long epoch, List<Member> members) {}
+
+    record Member(String box, String incarnation, String pool, String state) {}
+
+    record Hostnames(List<Served> hostnames) {}
+
+    record Served(String hostname, String app, long generation) {}
+
+    AdminRoutes(Node node, Box box, HostedApps apps) {
+        this.node = node;
+        this.box = box;
+        this.apps = apps;
+        catalog = new SlotRows(node.context());
+    }
+
+    AdminServer addTo(AdminServer server) {
+        gauge(
+                "lease_remaining_seconds",
+                "How long the box may serve without another beat.",
+                () -> box.gate().leaseLeft().toMillis() / 1e3);
+        gauge(
+                "slots_held",
+                "Slots that the box would serve now.",
+                () -> box.gate().tenures().size());
+        gauge("apps_awake", "Apps that are starting, running or stopping.", apps::appsAwake);
+        gauge("roster_epoch", "The newest roster that this node has read.", () ->
+                (double) box.roster().epoch());
+        return server.metrics(node.metrics()).get("/v1/members", this::members).get("/v1/hostnames", this::hostnames);
+    }
+
+    private void gauge(String name, String help, DoubleSupplier value) {
+        GaugeWithCallback.builder()
+                .name("lamplighter_" + name)
+                .help(help)
+                .callback(sample -> sample.call(value.getAsDouble()))
+                .register(node.metrics());
+    }
+
+    private void members(Exchange exchange) {
+        Roster roster = box.roster();
+        Rendered rendered = members.get();
+        if (rendered == null || rendered.roster().epoch() != roster.epoch()) {
+            List<Member> list = roster.members().stream()
+                    .map(m -> new Member(
+                            m.box(),
+                            m.incarnation(),
+                            m.profile().pool(),
+                            m.state().text()))
+                    .toList();
+            rendered = new Rendered(roster, Json.encode(new Members(roster.epoch(), list)));
+            members = new WeakReference<>(rendered);
+        }
+        exchange.reply(200, JSON, rendered.json());
+    }
+
+    private void hostnames(Exchange exchange) {
+        node.context().scheduler().execute(() -> {
+            var _ = catalog.read(generations().keySet()).whenComplete((rows, failure) -> {
+                if (failure == null) {
+                    exchange.json(200, new Hostnames(served(rows)));
+                } else {
+                    exchange.error(503, "the catalog cannot be read: " + failure.getMessage());
+                }
+            });
+        });
+    }
+
+    /** Asks the gate afresh: the lease may have lapsed while the catalog was being read. */
+    private List<Served> served(List<Row> rows) {
+        Map<Integer, Long> generations = generations();
+        return rows.stream()
+                .filter(row -> generations.getOrDefault(row.slot(), 0L) > row.floor())
+                .map(row -> new Served(row.hostname(), row.app(), generations.getOrDefault(row.slot(), 0L)))
+                .toList();
+    }
+
+    private Map<Integer, Long> generations() {
+        return box.gate().tenures().stream().collect(toMap(Tenure::slot, Tenure::generation));
+    }
+}

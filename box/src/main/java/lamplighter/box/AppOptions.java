@@ -1,0 +1,198 @@
+package lamplighter.box;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import lamplighter.box.apps.Patience;
+import lamplighter.box.apps.Ports;
+import lamplighter.box.process.AppUser;
+import lamplighter.box.process.RunnerSettings;
+import lamplighter.node.Durations;
+import lamplighter.node.HostPort;
+import lamplighter.node.Parsing;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say what a box's apps are and how they run. A bad one is an {@link IllegalArgumentException}. */
+final class AppOptions {
+    /** The only variables of the agent's that an app gets unasked. */
+    private static final List<String> INHERITED = List.of("PATH", "LANG", "LC_ALL", "TZ");
+
+    /** Added to those, unless the app runs as another user. */
+    private static final List<String> PERSONAL = List.of("HOME", "TMPDIR");
+
+    @Option(
+            names = "--app-command",
+            paramLabel = "PROGRAM",
+            description = "Is run when a sleeping app is asked for, and must listen on 127.0.0.1:$PORT.")
+    private @Nullable String command;
+
+    @Option(
+            names = "--app-driver",
+            paramLabel = "PROGRAM",
+            description = "Is run with start, stop, kill, freeze, thaw or list, for apps such as containers.")
+    private @Nullable String driver;
+
+    @Option(names = "--demo-app", description = "Serves every app as a counter inside the agent.")
+    private boolean demo;
+
+    @Option(
+            names = "--app-user",
+            paramLabel = "USER",
+            description = "Runs --app-command as this user. BASE+ gives each app its own id: BASE plus its port.")
+    private @Nullable String user;
+
+    @Option(
+            names = "--app-env",
+            paramLabel = "NAME[=VALUE]",
+            description =
+                    "One more variable for apps and the health command; without a value, the agent's. Repeatable.")
+    private List<String> variables = new ArrayList<>();
+
+    @Option(
+            names = "--app-ports",
+            paramLabel = "FIRST-LAST",
+            defaultValue = "28000-31999",
+            converter = PortsConverter.class,
+            description = "Where $PORT comes from (default: ${DEFAULT-VALUE}).")
+    Ports ports;
+
+    @Option(
+            names = "--state-listen",
+            paramLabel = "H:P",
+            converter = HostPort.Converter.class,
+            description = "Where apps reach the state API (default: a free port on loopback).")
+    HostPort stateAddress = new HostPort("127.0.0.1", 0);
+
+    @Option(
+            names = "--max-awake",
+            paramLabel = "N",
+            description = "The most apps that run at once (default: ${DEFAULT-VALUE}).")
+    int maxAwake = 500;
+
+    @Option(
+            names = "--idle-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "An app without requests for this long is put to sleep (default: 5m).")
+    private Duration idleTimeout = Duration.ofMinutes(5);
+
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "How long requests may take to finish when their app moves (default: 10s).")
+    private Duration drainTimeout = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--start-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "How long an app may take to listen (default: 30s).")
+    private Duration startTimeout = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--stop-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "How long an app may take to exit when asked, before it is killed (default: 3s).")
+    private Duration stopTimeout = Duration.ofSeconds(3);
+
+    Patience patience() {
+        return new Patience(idleTimeout, drainTimeout);
+    }
+
+    /** The longest that one handover can take, the bucket aside. */
+    Duration longestHandover() {
+        return drainTimeout.plus(stopTimeout);
+    }
+
+    /** Empty for the demo app. */
+    Optional<RunnerSettings> runner(String box, String identity, Path data) throws IOException {
+        if (Stream.of(command != null, driver != null, demo)
+                        .filter(given -> given)
+                        .count()
+                != 1) {
+            throw new IllegalArgumentException("Give exactly one of --app-command, --app-driver and --demo-app");
+        }
+        if (maxAwake < 1 || startTimeout.isZero()) {
+            throw new IllegalArgumentException("--max-awake and --start-timeout must be more than zero");
+        }
+        if (demo) {
+            appUser();
+            return Optional.empty();
+        }
+        if (command != null) {
+            List.of("prlimit", "setpriv").forEach(tool -> program("util-linux, which --app-command needs", tool));
+        }
+        return Optional.of(new RunnerSettings(
+                command != null ? RunnerSettings.Kind.COMMAND : RunnerSettings.Kind.DRIVER,
+                command != null
+                        ? program("--app-command", command)
+                        : program("--app-driver", Objects.requireNonNull(driver)),
+                identity,
+                appUser(),
+                environment(box),
+                data.toAbsolutePath().resolve("driver").toString(),
+                startTimeout.toMillis(),
+                stopTimeout.toMillis()));
+    }
+
+    private @Nullable AppUser appUser() throws IOException {
+        if (user == null) {
+            return null;
+        }
+        if (command == null) {
+            throw new IllegalArgumentException("--app-user goes only with --app-command");
+        }
+        if (!Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
+            throw new IllegalArgumentException("--app-user needs the agent to run as root");
+        }
+        return AppUser.parse(user);
+    }
+
+    Map<String, String> environment(String box) {
+        Map<String, String> environment = new TreeMap<>();
+        for (List<String> entries : List.of(INHERITED, user == null ? PERSONAL : List.<String>of(), variables)) {
+            for (String entry : entries) {
+                String[] parts = entry.split("=", 2);
+                if (!parts[0].matches("[A-Za-z_][A-Za-z0-9_]*")) {
+                    throw new IllegalArgumentException("--app-env: '" + parts[0] + "' is not the name of a variable");
+                }
+                String value = parts.length == 2 ? parts[1] : System.getenv(entry);
+                if (value != null) {
+                    environment.put(parts[0], value);
+                }
+            }
+        }
+        environment.put("LAMPLIGHTER_BOX", box);
+        return environment;
+    }
+
+    /** Finds a program as a shell would, so that a mistake shows at start-up and not at the first wake. */
+    static String program(String flag, String name) {
+        Stream<Path> candidates = name.contains("/")
+                ? Stream.of(Path.of(name))
+                : Stream.of(System.getenv().getOrDefault("PATH", "").split(":")).map(folder -> Path.of(folder, name));
+        return candidates
+                .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
+                .findFirst()
+                .map(file -> file.toAbsolutePath().toString())
+                .orElseThrow(() -> new IllegalArgumentException(flag + ": '" + name + "' is not an executable file"
+                        + (name.contains(" ") ? "; it is run without a shell, so put arguments in a script" : "")));
+    }
+
+    static final class PortsConverter extends Parsing<Ports> {
+        PortsConverter() {
+            super(Ports::parse);
+        }
+    }
+}

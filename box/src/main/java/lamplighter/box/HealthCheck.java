@@ -1,0 +1,59 @@
+package lamplighter.box;
+
+import static java.lang.System.Logger.Level.INFO;
+
+import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import lamplighter.box.process.Program;
+import lamplighter.protocol.time.Scheduler;
+
+/** Runs {@code --health-command} again and again. The verdict changes only after three like results in a row. */
+final class HealthCheck {
+    private static final System.Logger LOG = System.getLogger(HealthCheck.class.getName());
+    private static final int IN_A_ROW = 3;
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final ProcessBuilder command;
+    private final Duration interval;
+    private final Scheduler scheduler;
+    private final BiConsumer<Boolean, String> verdict;
+    private boolean healthy = true;
+    private int dissents;
+
+    HealthCheck(
+            String program,
+            Map<String, String> environment,
+            Duration interval,
+            Scheduler scheduler,
+            BiConsumer<Boolean, String> verdict) {
+        command = new ProcessBuilder(program).redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT);
+        command.environment().clear();
+        command.environment().putAll(environment);
+        this.interval = interval;
+        this.scheduler = scheduler;
+        this.verdict = verdict;
+    }
+
+    void start() {
+        scheduler.execute(this::check);
+    }
+
+    private void check() {
+        Program.run(command, TIMEOUT, scheduler, this::judge);
+    }
+
+    private void judge(Optional<String> failure) {
+        dissents = failure.isEmpty() == healthy ? 0 : dissents + 1;
+        if (dissents == IN_A_ROW) {
+            healthy = !healthy;
+            dissents = 0;
+            String why = "the health command " + failure.orElse("passes again");
+            LOG.log(INFO, why);
+            verdict.accept(healthy, why);
+        }
+        scheduler.after(interval, this::check);
+    }
+}
