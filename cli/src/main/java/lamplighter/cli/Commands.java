@@ -1,6 +1,8 @@
 package lamplighter.cli;
 
 import java.util.List;
+import lamplighter.box.BoxCommand;
+import lamplighter.box.BoxGroupCommand;
 import lamplighter.box.guard.GuardCommand;
 import lamplighter.cli.cluster.ClusterCommand;
 import lamplighter.cli.cluster.InitCommand;
@@ -34,6 +36,8 @@ final class Commands {
             "doctor",
             "recover",
             "store",
+            "box",
+            "box-group",
             "guard",
             "drill",
             "check",
@@ -62,6 +66,8 @@ final class Commands {
             case "doctor" -> new DoctorCommand();
             case "recover" -> new RecoverCommand();
             case "store" -> new StoreCommand();
+            case "box" -> new BoxCommand();
+            case "box-group" -> new BoxGroupCommand();
             case "guard" -> new GuardCommand();
             case "drill" -> new DrillCommand();
             case "check" -> new CheckCommand();
