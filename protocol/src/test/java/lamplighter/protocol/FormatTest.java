@@ -1,0 +1,135 @@
+package lamplighter.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.Hashes;
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.placement.Rendezvous;
+import lamplighter.protocol.placement.Wardens;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterHead;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Freezes format 1. Two releases run side by side in a deploy, so nothing here may change without a new format. */
+class FormatTest {
+    private static final String PROFILE = """
+            {"box":"b1","pool":"dc","address":"10.0.0.1:7000","key":"k","weight":2.0,"version":"0.1.0"}""";
+    private static final String MEMBER = """
+            {"number":7,"incarnation":"i1","admitted":5,"profile":%s,"state":"SERVING"}""".formatted(PROFILE);
+    private static final String DEPARTURE = """
+            {"number":3,"box":"b0","incarnation":"i0","epoch":5,"at":1800000000000,"cause":"silent"}""";
+    private static final String SETTINGS = """
+            {"leaseMillis":0,"budget":3000,"rebalance":true,"witness":false}""";
+    private static final String BEAT = """
+            {"incarnation":"i1","sequence":9,"profile":%s,"state":"SEALED","leaseMillis":8000,"admitted":5,\
+            "follows":["i0"],"strikes":1,"uptimeMillis":60000,"load":{"slots":2,"digest":12,"busy":[1]},\
+            "witness":{"edge":"e1/r","term":4,"leaseMillis":3500},\
+            "verdict":{"write":"w","cause":"silent","crashed":true}}""".formatted(PROFILE);
+
+    record Golden(Class<?> type, String text) {}
+
+    static Stream<Golden> goldens() {
+        return Stream.of(
+                new Golden(Cluster.class, """
+                        {"format":1,"id":"c"}"""),
+                new Golden(Beat.class, BEAT),
+                new Golden(Binding.class, """
+                        {"slot":4,"generation":3,"sequence":8,"write":"w",\
+                        "owner":{"box":"b1","incarnation":"i1","number":7,"admitted":5},"catalog":2,\
+                        "order":{"floor":6,"catalog":9,"purge":{"old":9}},"cause":"first placed",\
+                        "since":1800000000000,"states":{"shop":"NDI="},"purged":{"older":2}}"""),
+                new Golden(Roster.class, """
+                        {"epoch":5,"floor":0,"settings":%s,"halt":"why","admissions":7,"members":[%s],"heirs":[7,0],\
+                        "touched":{"1":4},"drained":["b2"],"departures":[%s]}""".formatted(SETTINGS, MEMBER, DEPARTURE)),
+                new Golden(RosterHead.class, """
+                        {"cluster":"c","floor":0,"revision":12,"writes":["v","w"],"epoch":5,\
+                        "snapshot":{"epoch":4,"id":"s"},"steps":[{"at":1800000000000,"change":{"left":[%s],\
+                        "joined":[%s],"states":{"2":"DRAINING"},"heirs":[0,7],"slots":2,"touched":[1],\
+                        "drained":{"b2":true},"settings":%s,"halt":"why","floor":4}}]}""".formatted(DEPARTURE, MEMBER, SETTINGS)),
+                new Golden(EdgeDirectory.Listing.class, """
+                        {"write":"w","edges":[{"name":"e1","pool":"dc","key":"k"}]}"""),
+                new Golden(ToBox.class, """
+                        {"type":"Hello","incarnation":"i1","edge":"e1/r","pool":"dc"}"""),
+                new Golden(ToBox.class, """
+                        {"type":"Hint","serial":2,"epoch":5,"wanted":[4]}"""),
+                new Golden(ToBox.class, """
+                        {"type":"Vouch","term":4,"serial":6}"""),
+                new Golden(ToBox.class, """
+                        {"type":"Withdrawal","box":"b1","incarnation":"i1","term":4}"""),
+                new Golden(ToEdge.class, """
+                        {"type":"Challenge","term":4,"serial":6}"""),
+                new Golden(ToEdge.class, """
+                        {"type":"Word","hint":2,"leaseMillis":7000,"epoch":5,\
+                        "held":[{"slot":4,"generation":3,"catalog":2,"leaving":false}],"dropped":[1]}"""));
+    }
+
+    @ParameterizedTest
+    @MethodSource("goldens")
+    void isReadAndWrittenUnchanged(Golden golden) {
+        assertThat(rewritten(golden.text(), golden.type())).isEqualTo(golden.text());
+    }
+
+    @ParameterizedTest
+    @MethodSource("goldens")
+    void aFieldFromALaterReleaseIsSkipped(Golden golden) {
+        assertThat(rewritten(golden.text().replaceFirst("}$", ",\"later\":[1]}"), golden.type()))
+                .isEqualTo(golden.text());
+    }
+
+    @ParameterizedTest
+    @MethodSource("goldens")
+    void aTruncatedOrEmptiedObjectIsCorrupt(Golden golden) {
+        for (String text : List.of(
+                "", "{}", "null", "[]", golden.text().substring(0, golden.text().length() - 1))) {
+            assertThat(Json.decode(text.getBytes(UTF_8), golden.type())).isEmpty();
+        }
+    }
+
+    @Property(tries = 300)
+    void noBytesDecodeToABindingByAccident(@ForAll byte[] bytes) {
+        assertThat(Binding.decode(4, bytes)).isEmpty();
+    }
+
+    @Test
+    void aBeatsSizeGivesItsState() {
+        Beat beat = Beat.decode(BEAT.getBytes(UTF_8)).orElseThrow();
+
+        assertThat(beat.replacing(null).key()).isEqualTo("beats/b1");
+        assertThat(beat.evicted("w", "x").replacing(null).body().length % 16).isEqualTo(5);
+        assertThat(beat.replacing(null).body().length % 16).isEqualTo(6);
+        assertThat(beat.collected("w").replacing(null).body().length % 16).isEqualTo(7);
+        assertThat(Beat.decode(beat.replacing(null).body())).contains(beat);
+    }
+
+    @Test
+    void aNewerFormatIsRefused() {
+        assertThat(new Cluster(1, "c").objection()).isNull();
+        assertThat(new Cluster(2, "c").objection()).contains("format 2", "upgrade");
+    }
+
+    @Test
+    void thePlacementHashIsFrozen() {
+        assertThat(Hashes.mix(0)).isEqualTo(0xe220a8397b1dcdafL); // The first output of SplitMix64 from seed 0.
+        assertThat(Rendezvous.score(12, Hashes.of("box-1"))).isEqualTo(-5151629827238516021L);
+        assertThat(Beat.Load.digestOf(0)).isEqualTo(0xe220a8);
+        assertThat(Fleets.placed(4, 12).heirs()).containsExactly(4, 1, 2, 2, 3, 2, 3, 4, 3, 4, 1, 1);
+        assertThat(Wardens.of(Fleets.placed(9, 0)).stream().map(Member::number)).containsExactly(5, 7, 6);
+    }
+
+    private static String rewritten(String text, Class<?> type) {
+        return new String(Json.encode(Json.decode(text.getBytes(UTF_8), type).orElseThrow()), UTF_8);
+    }
+}
