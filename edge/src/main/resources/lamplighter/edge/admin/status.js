@@ -154,7 +154,12 @@ async function find() {
   if (query !== search.value.trim()) return;
   fillTable(
     "found",
-    found.hostnames.map((row) => [row.hostname, row.app, row.box ?? `dark: ${row.refused}`, String(row.generation ?? "")]),
+    found.hostnames.map((row) => [
+      row.hostname,
+      row.app,
+      row.box ?? `dark: ${row.refused}`,
+      String(row.generation ?? ""),
+    ]),
     found.more ? "There are more; type more of the name." : found.hostnames.length ? "" : `Nothing matches ${query}.`,
   );
 }
@@ -162,12 +167,16 @@ async function find() {
 /** @param {unknown} [error] */
 function markStale(error) {
   document.querySelector("main")?.classList.toggle("stale", error !== undefined);
-  if (error instanceof Error) showVerdict(`The edge does not answer (${error.message}); this page is out of date`, true);
+  if (error instanceof Error)
+    showVerdict(`The edge does not answer (${error.message}); this page is out of date`, true);
 }
 
 async function poll() {
   if (!document.hidden) {
-    await get("v1/status").then(show).then(find).then(() => markStale(), markStale);
+    await get("v1/status")
+      .then(show)
+      .then(find)
+      .then(() => markStale(), markStale);
   }
   setTimeout(poll, POLL_MS);
 }

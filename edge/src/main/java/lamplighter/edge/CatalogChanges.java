@@ -1,0 +1,40 @@
+package lamplighter.edge;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import lamplighter.edge.admin.Changes;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.operator.Progress;
+
+/** The API's writes. They have a protocol thread of their own, because folding a catalog page must not delay a route. */
+final class CatalogChanges implements Changes {
+    private final Context context;
+    private final HostChanges changes;
+    private final Runnable written;
+
+    /** @param written runs after each change, so that this edge need not wait for its next poll */
+    CatalogChanges(Context context, Runnable written) {
+        this.context = context;
+        this.changes = new HostChanges(context);
+        this.written = written;
+    }
+
+    @Override
+    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace) {
+        return run(catalog -> catalog.add(List.of(assignment), replace, Progress.NONE));
+    }
+
+    @Override
+    public CompletableFuture<Integer> remove(String hostname) {
+        return run(catalog -> catalog.remove(List.of(hostname), Progress.NONE));
+    }
+
+    private <T> CompletableFuture<T> run(Function<HostChanges, CompletableFuture<T>> change) {
+        return CompletableFuture.completedFuture(changes)
+                .thenComposeAsync(change, context.scheduler())
+                .whenComplete((_, _) -> written.run());
+    }
+}

@@ -1,0 +1,12 @@
+package lamplighter.edge.admin;
+
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.HostChanges;
+
+/** Changes to the catalog, for any thread. A future fails as those of {@link HostChanges} do. */
+public interface Changes {
+    CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace);
+
+    CompletableFuture<Integer> remove(String hostname);
+}

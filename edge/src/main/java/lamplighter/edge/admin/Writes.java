@@ -1,0 +1,182 @@
+package lamplighter.edge.admin;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.node.Durations;
+import lamplighter.node.admin.Exchange;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.AppName;
+import lamplighter.protocol.catalog.Hostname;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.OperatorException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code PUT} and {@code DELETE /v1/hostnames/NAME}. Both are idempotent, and answer once the bucket has the change.
+ * With {@code ?wait=D} they answer once this edge acts on it too, or else 202 after that long.
+ */
+final class Writes {
+    private static final int MOST_AT_ONCE = 1024;
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+    private static final Executor SOON = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+    private static final ObjectReader BODY =
+            new ObjectMapper().readerFor(Body.class).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    record Body(@Nullable String app, boolean replace) {}
+
+    private record Request(
+            String hostname, Body body, @Nullable Duration patience) {}
+
+    private final Fleet fleet;
+    private final Changes changes;
+    private final Semaphore running = new Semaphore(MOST_AT_ONCE);
+
+    Writes(Fleet fleet, Changes changes) {
+        this.fleet = fleet;
+        this.changes = changes;
+    }
+
+    void put(Exchange exchange) {
+        parse(exchange, request -> {
+            var assignment = new Assignment(request.hostname(), request.body().app());
+            run(exchange, () -> changes.add(assignment, request.body().replace()), (added, failure) -> {
+                if (failure != null) {
+                    report(exchange, failure);
+                    return;
+                }
+                int status = added.added() > 0 ? 201 : 200;
+                if (request.patience() == null) {
+                    exchange.json(status, Map.of("hostname", request.hostname()));
+                    return;
+                }
+                await(
+                        exchange,
+                        deadline(request.patience()),
+                        () -> isServed(assignment),
+                        served -> exchange.json(
+                                served ? status : 202,
+                                Lookup.of(fleet, request.hostname()).fields()));
+            });
+        });
+    }
+
+    void delete(Exchange exchange) {
+        parse(
+                exchange,
+                request -> run(exchange, () -> changes.remove(request.hostname()), (_, failure) -> {
+                    if (failure != null && !isNotFound(failure)) {
+                        report(exchange, failure);
+                        return;
+                    }
+                    Duration patience = request.patience();
+                    await(
+                            exchange,
+                            deadline(patience == null ? Duration.ZERO : patience),
+                            () -> patience == null || ownRow(request.hostname()) == null,
+                            gone -> exchange.json(gone ? 200 : 202, Map.of("hostname", request.hostname())));
+                }));
+    }
+
+    private boolean isServed(Assignment assignment) {
+        Row row = ownRow(assignment.hostname());
+        return row != null
+                && (assignment.app() == null || assignment.app().equals(row.app()))
+                && Lookup.of(fleet, assignment.hostname()).isServed();
+    }
+
+    /** Not a wildcard's, which may cover the name before it is added and after it is removed. */
+    private @Nullable Row ownRow(String hostname) {
+        Row row = fleet.row(hostname);
+        return row != null && row.hostname().equals(hostname) ? row : null;
+    }
+
+    private static void parse(Exchange exchange, Consumer<Request> then) {
+        Request request;
+        try {
+            String wait = exchange.query("wait");
+            request = new Request(
+                    Hostname.normalise(exchange.rest()), body(exchange.body()), wait == null ? null : patience(wait));
+        } catch (IllegalArgumentException e) {
+            exchange.error(400, String.valueOf(e.getMessage()));
+            return;
+        }
+        then.accept(request);
+    }
+
+    private static Body body(byte[] bytes) {
+        String expected = "the body must be empty, or JSON with no fields but {\"app\": NAME, \"replace\": BOOLEAN}";
+        Body body;
+        try {
+            body = bytes.length == 0 ? new Body(null, false) : BODY.readValue(bytes);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(expected, e);
+        }
+        if (body == null) {
+            throw new IllegalArgumentException(expected);
+        }
+        return body.app() == null ? body : new Body(AppName.check(body.app()), body.replace());
+    }
+
+    private static Duration patience(String text) {
+        Duration patience = Durations.parse(text);
+        if (patience.isNegative() || patience.compareTo(LONGEST_WAIT) > 0) {
+            throw new IllegalArgumentException("wait must be from 0 to " + Durations.format(LONGEST_WAIT));
+        }
+        return patience;
+    }
+
+    private <T> void run(
+            Exchange exchange, Supplier<CompletableFuture<T>> change, BiConsumer<T, @Nullable Throwable> then) {
+        if (!running.tryAcquire()) {
+            exchange.header("retry-after", "1").error(429, "too many changes are under way");
+            return;
+        }
+        var _ = change.get().whenComplete((_, _) -> running.release()).whenComplete(then);
+    }
+
+    private static long deadline(Duration patience) {
+        return System.nanoTime() + patience.toNanos();
+    }
+
+    private static void await(Exchange exchange, long deadline, BooleanSupplier done, Consumer<Boolean> then) {
+        boolean happened = done.getAsBoolean();
+        if (happened || System.nanoTime() - deadline >= 0) {
+            then.accept(happened);
+        } else if (exchange.isOpen()) {
+            SOON.execute(() -> await(exchange, deadline, done, then));
+        }
+    }
+
+    private static boolean isNotFound(Throwable failure) {
+        return Futures.cause(failure) instanceof OperatorException refusal
+                && refusal.kind() == OperatorException.Kind.NOT_FOUND;
+    }
+
+    private static void report(Exchange exchange, Throwable failure) {
+        if (Futures.cause(failure) instanceof OperatorException refusal) {
+            int status = switch (refusal.kind()) {
+                case NOT_FOUND -> 404;
+                case CONFLICT -> 409;
+                case UNUSABLE, UNAVAILABLE -> 503;
+            };
+            exchange.error(status, String.valueOf(refusal.getMessage()));
+        } else {
+            System.getLogger(Writes.class.getName()).log(Level.ERROR, "changing the catalog failed", failure);
+            exchange.error(500, "the change failed; see the edge's log");
+        }
+    }
+}

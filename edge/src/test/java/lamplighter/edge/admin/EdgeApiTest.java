@@ -1,0 +1,164 @@
+package lamplighter.edge.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import lamplighter.node.admin.AdminServer;
+import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.HostChanges;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class EdgeApiTest implements Changes {
+    private final FakeFleet fleet = new FakeFleet(3);
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final List<String> written = new CopyOnWriteArrayList<>();
+    private final AdminServer server =
+            new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), "secret").metrics(metrics);
+    private final EdgeApi api = new EdgeApi(server, metrics, new EdgeProfile("e", "p", "k"), fleet, this);
+    private final String base = "http://" + server.start();
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    EdgeApiTest() throws IOException {
+        fleet.add("shop.example", "shop", 0);
+        fleet.add("*.blog.example", "blog", 1);
+    }
+
+    @AfterEach
+    void stop() {
+        client.shutdownNow();
+        api.close();
+        server.close();
+    }
+
+    @Override
+    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace) {
+        written.add(assignment.hostname() + " " + assignment.app() + " " + replace);
+        return completedFuture(new HostChanges.Added(1, 0, 0));
+    }
+
+    @Override
+    public CompletableFuture<Integer> remove(String hostname) {
+        written.add("-" + hostname);
+        return completedFuture(1);
+    }
+
+    private CompletableFuture<HttpResponse<String>> send(String method, String path, String body) {
+        var request = HttpRequest.newBuilder(URI.create(base + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .header("Authorization", "Bearer secret");
+        return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private HttpResponse<String> get(String path) {
+        return send("GET", path, "").join();
+    }
+
+    @Test
+    void aLookupSaysWhereAHostnameIsServedOrWhyNot() {
+        assertThat(get("/v1/hostnames/SHOP.example.").body()).isEqualToIgnoringWhitespace("""
+                {"hostname": "shop.example", "app": "shop", "slot": 0, "box": "box-0000", "incarnation": "run-0",
+                 "address": "127.0.0.1:0", "generation": 1}""");
+        fleet.kill(0, "silent");
+        var dark = get("/v1/hostnames/shop.example");
+        assertThat(dark.statusCode()).isEqualTo(503);
+        assertThat(dark.body()).contains("\"refused\":\"no-owner\"").doesNotContain("\"box\"");
+        assertThat(get("/v1/members").body())
+                .contains(
+                        "{\"box\":\"box-0001\",\"incarnation\":\"run-1\",\"pool\":\"cloud-west\",\"state\":\"serving\"}")
+                .doesNotContain("box-0000");
+        assertThat(get("/v1/ask?domain=shop.example").statusCode()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/v1/hostnames/other.example, 404",
+        "/v1/hostnames/a.blog.example, 200",
+        "/v1/hostnames/a%20b, 400",
+        "/v1/hostnames, 400",
+        "/v1/ask, 400",
+        "/v1/ask?domain=other.example, 404",
+        "/v1/ask?domain=a.blog.example, 404",
+        "/v1/ask?wildcards=true&domain=a.blog.example, 200"
+    })
+    void questions(String path, int status) {
+        assertThat(get(path).statusCode()).isEqualTo(status);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    a..b                 | {}
+                    a.example?wait=soon  | {}
+                    a.example?wait=2m    | {}
+                    a.example            | {"ap": "shop"}
+                    a.example            | {"app": "../etc"}
+                    a.example            | {} {}
+                    a.example            | null
+                    a.example            | app=shop
+                    """)
+    void aBadWriteChangesNothing(String target, String body) {
+        var reply = send("PUT", "/v1/hostnames/" + target, body).join();
+        assertThat(reply.statusCode()).isEqualTo(400);
+        assertThat(reply.body()).contains("\"error\"");
+        assertThat(written).isEmpty();
+    }
+
+    @Test
+    void aPutWaitsForItsOwnRowAndNotAWildcards() throws Exception {
+        String path = "/v1/hostnames/New.blog.example?wait=";
+        String body = "{\"app\": \"shop\", \"replace\": true}";
+        assertThat(send("PUT", path + "100ms", body).join().statusCode()).isEqualTo(202);
+        var waiting = send("PUT", path + "1m", body);
+        fleet.add("new.blog.example", "shop", 0);
+        assertThat(waiting.get(30, SECONDS).statusCode()).isEqualTo(201);
+        assertThat(waiting.join().body()).contains("box-0000");
+
+        assertThat(send("DELETE", path + "100ms", "").join().statusCode()).isEqualTo(202);
+        fleet.catalog.remove("new.blog.example");
+        assertThat(send("DELETE", path + "1m", "").join().statusCode()).isEqualTo(200);
+        assertThat(written).containsOnly("new.blog.example shop true", "-new.blog.example");
+    }
+
+    @Test
+    void aFailoverShowsInTheStreamAndTheMetrics() throws Exception {
+        Iterator<String> lines = client.send(
+                        HttpRequest.newBuilder(URI.create(base + "/v1/changes")).build(),
+                        HttpResponse.BodyHandlers.ofLines())
+                .body()
+                .filter(line -> !line.isEmpty() && !line.startsWith(":"))
+                .iterator();
+        fleet.kill(0, "silent");
+        assertThat(lines.next()).isEqualTo("event: dark");
+        assertThat(lines.next()).isEqualTo("data: {\"slot\":0,\"hostnames\":[\"shop.example\"]}");
+        while (get("/metrics").body().contains("lamplighter_edge_orphan_age_seconds 0.0\n")) {
+            Thread.sleep(50);
+        }
+        assertThat(get("/metrics").body())
+                .contains("lamplighter_edge_dark_slots 1.0")
+                .doesNotContain("shop");
+
+        fleet.holders.put(0, new Fleet.Holder(fleet.members.getFirst(), 2));
+        assertThat(lines.next()).isEqualTo("event: bound");
+        assertThat(lines.next()).contains("\"box\":\"box-0001\"", "\"generation\":2", "shop.example");
+        assertThat(get("/metrics").body()).contains("lamplighter_edge_orphan_age_seconds 0.0\n");
+    }
+}

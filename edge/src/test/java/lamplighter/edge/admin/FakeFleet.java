@@ -1,0 +1,110 @@
+package lamplighter.edge.admin;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import lamplighter.protocol.catalog.Hostname;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.roster.Departure;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.routing.Decision;
+import lamplighter.protocol.time.StoreTime;
+
+/** A fleet that a test arranges by hand. Box n starts with slot n, at generation 1. */
+final class FakeFleet implements Fleet {
+    private static final List<String> POOLS = List.of("cloud-east", "cloud-west", "datacenter");
+
+    final List<Member> members = new CopyOnWriteArrayList<>();
+    final List<Departure> departures = new CopyOnWriteArrayList<>();
+    final Map<Integer, Holder> holders = new ConcurrentHashMap<>();
+    final Map<String, Row> catalog = new ConcurrentSkipListMap<>();
+    final Set<String> silent = ConcurrentHashMap.newKeySet();
+    private final int slots;
+
+    FakeFleet(int boxes) {
+        slots = boxes;
+        List<Member> all = new ArrayList<>();
+        for (int i = 0; i < boxes; i++) {
+            var profile = new Profile("box-%04d".formatted(i), POOLS.get(i % 3), "127.0.0.1:" + i, "key", 1, "0.1.0");
+            all.add(new Member(i + 1, "run-" + i, 1, profile, BoxState.SERVING));
+            holders.put(i, new Holder(all.get(i), 1));
+        }
+        members.addAll(all);
+    }
+
+    void add(String hostname, String app, int slot) {
+        catalog.put(hostname, new Row(hostname, app, slot, 0, Row.Status.LIVE, 1));
+    }
+
+    void kill(int slot, String cause) {
+        Member dead = holders.remove(slot).member();
+        members.remove(dead);
+        var at = new StoreTime(Instant.parse("2027-01-05T09:30:00Z").toEpochMilli());
+        departures.add(new Departure(dead.number(), dead.box(), dead.incarnation(), 2, at, cause));
+    }
+
+    @Override
+    public Roster roster() {
+        return new Roster(
+                1 + departures.size(),
+                0,
+                Settings.DEFAULT,
+                null,
+                slots,
+                List.copyOf(members),
+                new int[slots],
+                new TreeMap<>(),
+                new TreeSet<>(),
+                List.copyOf(departures));
+    }
+
+    @Override
+    public String trouble() {
+        return null;
+    }
+
+    @Override
+    public boolean hears(Member member) {
+        return !silent.contains(member.box());
+    }
+
+    @Override
+    public Holder holder(int slot) {
+        return holders.get(slot);
+    }
+
+    @Override
+    public Decision peek(String hostname) {
+        Row row = row(hostname);
+        if (row == null) {
+            return new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
+        }
+        Holder holder = holder(row.slot());
+        return holder == null
+                ? new Decision.Refuse(Refusal.NO_OWNER)
+                : new Decision.Forward(hostname, row.app(), row.slot(), holder.member(), holder.generation(), 1);
+    }
+
+    @Override
+    public Row row(String hostname) {
+        String wildcard = Hostname.wildcardOver(hostname);
+        return catalog.getOrDefault(hostname, wildcard == null ? null : catalog.get(wildcard));
+    }
+
+    @Override
+    public Iterable<Row> rows() {
+        return catalog.values();
+    }
+}
