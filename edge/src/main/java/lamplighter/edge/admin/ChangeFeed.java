@@ -12,6 +12,7 @@ import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Stream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.routing.Router.Holder;
 
 /** {@code GET /v1/changes}: a server-sent event for each slot that is bound anew or goes dark. On the views thread. */
 final class ChangeFeed {
@@ -60,7 +61,7 @@ final class ChangeFeed {
     private static String event(SlotWatch.Change change, List<String> hostnames) {
         Map<String, Object> data = new LinkedHashMap<>();
         data.put("slot", change.slot());
-        Fleet.Holder holder = change.holder();
+        Holder holder = change.holder();
         if (holder != null) {
             Lookup.putHolder(data, holder);
         }

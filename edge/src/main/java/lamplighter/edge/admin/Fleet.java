@@ -4,13 +4,11 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.routing.Decision;
+import lamplighter.protocol.routing.Router.Holder;
 import org.jspecify.annotations.Nullable;
 
 /** The router's view, for any thread. Looking costs no bucket request and sends no hint. */
 public interface Fleet {
-    /** A box that serves a slot. */
-    record Holder(Member member, long generation) {}
-
     Roster roster();
 
     /** Why nothing can be routed, or null. */

@@ -6,6 +6,7 @@ import lamplighter.edge.proxy.Refusals;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.routing.Decision;
+import lamplighter.protocol.routing.Router.Holder;
 import org.jspecify.annotations.Nullable;
 
 /** Where one hostname is served, or why it is not, as the API says it. */
@@ -17,7 +18,7 @@ record Lookup(int status, Map<String, Object> fields) {
             case Decision.Forward route -> {
                 fields.put("app", route.app());
                 fields.put("slot", route.slot());
-                putHolder(fields, new Fleet.Holder(route.owner(), route.generation()));
+                putHolder(fields, new Holder(route.owner(), route.generation()));
                 yield new Lookup(200, fields);
             }
             case Decision.Refuse(Refusal refusal) -> dark(fleet.row(hostname), refusal, fields);
@@ -25,7 +26,7 @@ record Lookup(int status, Map<String, Object> fields) {
         };
     }
 
-    static void putHolder(Map<String, Object> fields, Fleet.Holder holder) {
+    static void putHolder(Map<String, Object> fields, Holder holder) {
         fields.put("box", holder.member().box());
         fields.put("incarnation", holder.member().incarnation());
         fields.put("address", holder.member().profile().address());

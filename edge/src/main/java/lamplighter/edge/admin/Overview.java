@@ -12,6 +12,7 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.routing.Router.Holder;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/status}: all that the status page shows, from one pass over the catalog. */
@@ -88,7 +89,7 @@ record Overview(
     private static List<Box> boxes(Roster roster, Fleet fleet, SlotWatch watch, Census census) {
         Map<String, Integer> loads = new HashMap<>();
         for (int slot = 0; slot < census.hostnames.length; slot++) {
-            Fleet.Holder holder = watch.holder(slot);
+            Holder holder = watch.holder(slot);
             if (holder != null) {
                 loads.merge(holder.member().incarnation(), census.hostnames[slot], Integer::sum);
             }

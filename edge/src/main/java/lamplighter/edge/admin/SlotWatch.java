@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import lamplighter.protocol.routing.Router.Holder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ final class SlotWatch {
     private static final int MOVES_KEPT = 64;
 
     /** @param holder null if the slot went dark */
-    record Change(int slot, Fleet.@Nullable Holder holder) {}
+    record Change(int slot, @Nullable Holder holder) {}
 
     record Move(int slot, String from, String to, long generation, long atNanos) {}
 
@@ -26,7 +27,7 @@ final class SlotWatch {
     private final Fleet fleet;
     private final ArrayDeque<Move> moves = new ArrayDeque<>();
     private final BitSet dark = new BitSet();
-    private Fleet.@Nullable Holder[] lastHolders = new Fleet.Holder[0];
+    private @Nullable Holder[] lastHolders = new Holder[0];
     private long[] darkSince = new long[0];
     private volatile Darkness darkness = new Darkness(0, Duration.ZERO);
 
@@ -44,7 +45,7 @@ final class SlotWatch {
         List<Change> changes = new ArrayList<>();
         long oldest = 0;
         for (int slot = 0; slot < slots; slot++) {
-            Fleet.Holder holder = fleet.holder(slot);
+            Holder holder = fleet.holder(slot);
             if (holder == null ? noteDark(slot, now) : noteServed(slot, holder, now)) {
                 changes.add(new Change(slot, holder));
             }
@@ -63,8 +64,8 @@ final class SlotWatch {
         return true;
     }
 
-    private boolean noteServed(int slot, Fleet.Holder holder, long now) {
-        Fleet.Holder last = lastHolders[slot];
+    private boolean noteServed(int slot, Holder holder, long now) {
+        Holder last = lastHolders[slot];
         boolean rebound = last == null || last.generation() != holder.generation();
         if (rebound && last != null) {
             moves.addFirst(new Move(slot, last.member().box(), holder.member().box(), holder.generation(), now));
@@ -85,7 +86,8 @@ final class SlotWatch {
     }
 
     /** As of the last sweep; null if the slot was dark. */
-    Fleet.@Nullable Holder holder(int slot) {
+    @Nullable
+    Holder holder(int slot) {
         return slot < lastHolders.length && !dark.get(slot) ? lastHolders[slot] : null;
     }
 

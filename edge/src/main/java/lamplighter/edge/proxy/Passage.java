@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Passage implements Observer {
     /** The pause before a route that just failed is tried again. It doubles each time. */
     private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
-    /** A held request also asks the router again this often. */
+
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
     /** A box that takes no connection, but that the router still believes in, is tried this many times. */
     private static final int CONNECTION_TRIES = 3;
@@ -59,12 +59,7 @@ final class Passage implements Observer {
         switch (decision) {
             case Decision.Forward route -> forward(route);
             case Decision.Refuse(Refusal refusal) -> refuse(refusal);
-            case Decision.Hold(Refusal refusal) -> {
-                if (hold(refusal.text(), LONGEST_PAUSE.toNanos()) && !awaiting) {
-                    awaiting = true;
-                    routes.await(hostname, () -> exchange.eventLoop().execute(this::woken));
-                }
-            }
+            case Decision.Hold(Refusal refusal) -> hold(decision, refusal.text(), Long.MAX_VALUE);
         }
     }
 
@@ -81,9 +76,7 @@ final class Passage implements Observer {
 
     @Override
     public void refused(Exchange waiting, String reason) {
-        Refusal refusal = Refusals.named(reason);
-        if (refusal != null && tried != null) {
-            routes.refusedBy(tried, refusal);
+        if (Refusals.named(reason) != null) {
             routeAgain(reason, true);
         } else if (reason.equals(Answers.CLOSING) || reason.equals(Answers.UNTRUSTED)) {
             routeAgain(reason, ++failedConnections < CONNECTION_TRIES);
@@ -105,14 +98,14 @@ final class Passage implements Observer {
         } else if (mayRepeat) {
             long pause = pauseNanos;
             pauseNanos = Math.min(2 * pause, LONGEST_PAUSE.toNanos());
-            var _ = hold(reason, pause);
+            hold(decision, reason, pause);
         } else {
             refuse(reason);
         }
     }
 
-    /** Routes again after the pause. If the request cannot wait, refuses it and returns false. */
-    private boolean hold(String reason, long pause) {
+    /** Routes again when the decision changes, or after the pause. A request that cannot wait is refused. */
+    private void hold(Decision decision, String reason, long pause) {
         long now = System.nanoTime();
         if (!waited) {
             waited = true;
@@ -121,16 +114,19 @@ final class Passage implements Observer {
         long left = room.patience().toNanos() - (now - waitingSince);
         if (left <= 0) {
             refuse(reason);
-            return false;
+            return;
         }
         if (!seated && !room.enter()) {
             refuse(Answers.OVERLOADED);
-            return false;
+            return;
         }
         seated = true;
         cancelTimer();
         timer = exchange.eventLoop().schedule(this::route, Math.min(pause, left), TimeUnit.NANOSECONDS);
-        return true;
+        if (!awaiting) {
+            awaiting = true;
+            routes.await(hostname, decision, () -> exchange.eventLoop().execute(this::woken));
+        }
     }
 
     private void woken() {

@@ -20,6 +20,7 @@ import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.operator.Assignment;
 import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.routing.Router.Holder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -156,7 +157,7 @@ class EdgeApiTest implements Changes {
                 .contains("lamplighter_edge_dark_slots 1.0")
                 .doesNotContain("shop");
 
-        fleet.holders.put(0, new Fleet.Holder(fleet.members.getFirst(), 2));
+        fleet.holders.put(0, new Holder(fleet.members.getFirst(), 2));
         assertThat(lines.next()).isEqualTo("event: bound");
         assertThat(lines.next()).contains("\"box\":\"box-0001\"", "\"generation\":2", "shop.example");
         assertThat(get("/metrics").body()).contains("lamplighter_edge_orphan_age_seconds 0.0\n");

@@ -20,6 +20,7 @@ import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.routing.Decision;
+import lamplighter.protocol.routing.Router.Holder;
 import lamplighter.protocol.time.StoreTime;
 
 /** A fleet that a test arranges by hand. Box n starts with slot n, at generation 1. */

@@ -52,10 +52,8 @@ class ProxyTest implements Routes {
     private final EventLoopGroup group = EventLoops.create("test", 2);
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
-    private final List<Refusal> reported = new CopyOnWriteArrayList<>();
     private final List<String> served = new CopyOnWriteArrayList<>();
     private volatile Decision decision = new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
-    private volatile Decision afterRefusal;
     private WaitingRoom room;
     private InetSocketAddress edge;
     private HttpClient client;
@@ -67,14 +65,8 @@ class ProxyTest implements Routes {
     }
 
     @Override
-    public void await(String hostname, Runnable retry) {
+    public void await(String hostname, Decision held, Runnable retry) {
         waiters.add(retry);
-    }
-
-    @Override
-    public void refusedBy(Decision.Forward route, Refusal refusal) {
-        reported.add(refusal);
-        decision = afterRefusal == null ? decision : afterRefusal;
     }
 
     @AfterEach
@@ -148,8 +140,10 @@ class ProxyTest implements Routes {
     @Test
     void aPostRefusedInAHandoverWaitsAndRunsOnceAtTheHeir() throws Exception {
         start();
-        decision = box("old", 1, exchange -> exchange.refuse(SERVICE_UNAVAILABLE, "moving", "Leaving."));
-        afterRefusal = new Decision.Hold(Refusal.MOVING);
+        decision = box("old", 1, exchange -> {
+            decision = new Decision.Hold(Refusal.MOVING);
+            exchange.refuse(SERVICE_UNAVAILABLE, "moving", "Leaving.");
+        });
         var reply = post();
         Runnable wake = waiters.poll(30, SECONDS);
         assertThat(room.seated()).isOne();
@@ -157,7 +151,6 @@ class ProxyTest implements Routes {
         wake.run();
         assertThat(reply.join().body()).isEqualTo("served");
         assertThat(served).containsExactly("shop@2");
-        assertThat(reported).containsExactly(Refusal.MOVING);
         assertThat(room.seated()).isZero();
     }
 
@@ -178,7 +171,7 @@ class ProxyTest implements Routes {
         start();
         decision = box("b", 1, exchange -> exchange.refuse(SERVICE_UNAVAILABLE, "wake-failed", "It crashed."));
         assertRefused(post().join(), 503, "wake-failed");
-        assertThat(reported).isEmpty();
+        assertThat(waiters).isEmpty();
     }
 
     @Test
@@ -212,8 +205,9 @@ class ProxyTest implements Routes {
             Thread.sleep(10);
         }
         var second = post();
-        assertThat(waiters.poll(30, SECONDS)).isNotNull();
+        Runnable wake = waiters.poll(30, SECONDS);
         decision = box("b", 1, this::serve);
+        wake.run();
         assertThat(second.join().statusCode()).isEqualTo(200);
         assertThat(served).hasSize(1);
     }

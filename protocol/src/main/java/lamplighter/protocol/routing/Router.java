@@ -39,6 +39,9 @@ public final class Router {
         void catalogChanged();
     }
 
+    /** A box that serves a slot. */
+    public record Holder(Member member, long generation) {}
+
     /** A slot with no live owner that this edge knows of. */
     public record Dark(int slot, Refusal reason, Duration lasted) {}
 
@@ -103,6 +106,23 @@ public final class Router {
 
     /** Any thread may ask. The hostname is normalised. */
     public Decision route(String hostname) {
+        return decide(hostname, true);
+    }
+
+    /** As {@link #route}, but no heir is told that the slot is wanted. */
+    public Decision peek(String hostname) {
+        return decide(hostname, false);
+    }
+
+    /** Where the slot's requests go now, or null if nowhere. Any thread may ask. */
+    public @Nullable Holder holder(int slot) {
+        Routes.Route route = routes.get(slot);
+        return route == null || damage() != null || obstacle(slot, route) != null
+                ? null
+                : new Holder(route.contact().member, route.generation());
+    }
+
+    private Decision decide(String hostname, boolean wanted) {
         long version = catalog.version(); // Before the lookup: the row is then at least this new.
         if (damage() != null) {
             return new Decision.Refuse(Refusal.DAMAGED);
@@ -116,7 +136,9 @@ public final class Router {
         Routes.Route route = routes.get(row.slot());
         Decision obstacle = obstacle(row.slot(), route);
         if (obstacle != null || route == null) {
-            demand.note(row.slot());
+            if (wanted) {
+                demand.note(row.slot());
+            }
             return requireNonNull(obstacle);
         } else if (route.generation() <= row.floor()) {
             return new Decision.Hold(Refusal.MOVING); // The hostname had this generation under another app (rule 10).

@@ -1,0 +1,86 @@
+package lamplighter.edge;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import lamplighter.edge.admin.EdgeApi;
+import lamplighter.edge.proxy.Proxy;
+import lamplighter.node.Node;
+import lamplighter.node.admin.AdminServer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.routing.Router;
+import lamplighter.transport.EventLoops;
+import lamplighter.transport.http.Relay;
+import lamplighter.transport.link.TlsLinks;
+import lamplighter.transport.tls.Identity;
+
+/**
+ * A running edge: the router on the protocol thread, its links on threads of their own so that traffic delays no box's
+ * word, the proxy on the rest, and the admin API.
+ */
+final class Edge implements Router.Listener, AutoCloseable {
+    private static final int LINK_THREADS = 2;
+
+    private final Node node;
+    private final EventLoopGroup linkLoops = EventLoops.create("link", LINK_THREADS);
+    private final EventLoopGroup proxyLoops;
+    private final Router router;
+    private final Relay relay;
+    private final EdgeApi api;
+    private volatile boolean draining;
+
+    /** @param writer where the API's changes to the catalog run */
+    Edge(String name, String pool, Node node, Context writer, ProxyOptions options, AdminServer admin) {
+        this.node = node;
+        var identity = Identity.generate();
+        var profile = new EdgeProfile(name, pool, identity.fingerprint());
+        Context context = node.context();
+        router = new Router(context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), this);
+        var view = new RouterView(router);
+        proxyLoops = EventLoops.create("proxy", options.threads());
+        var proxy = new Proxy(view, options.trusted(), options.waitingRoom(), node.metrics());
+        relay = Relay.toBoxes(proxyLoops, options.limits(), identity, proxy);
+        var changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
+        admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
+        api = new EdgeApi(admin, node.metrics(), profile, view, changes);
+        EdgeApi.gauge(node.metrics(), "connections", "Open client connections.", relay::connections);
+    }
+
+    /** Listens before it publishes its key, so that a second start on a taken port leaves the first undisturbed. */
+    InetSocketAddress start(InetSocketAddress address) throws IOException {
+        InetSocketAddress bound = relay.listen(address);
+        node.context().scheduler().execute(router::start);
+        return bound;
+    }
+
+    /** Takes no more connections, and waits for the requests in hand. False if some were left after the timeout. */
+    boolean drain(Duration timeout) {
+        draining = true;
+        return relay.drain()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    @Override
+    public void abandon(Member member) {
+        relay.abandon(Proxy.upstream(member));
+    }
+
+    @Override
+    public void changed(int slot) {}
+
+    @Override
+    public void catalogChanged() {}
+
+    @Override
+    public void close() {
+        api.close();
+        relay.close();
+    }
+}

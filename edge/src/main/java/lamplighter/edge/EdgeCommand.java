@@ -1,0 +1,118 @@
+package lamplighter.edge;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import lamplighter.node.BucketOptions;
+import lamplighter.node.ClockSkewOption;
+import lamplighter.node.Durations;
+import lamplighter.node.HostPort;
+import lamplighter.node.LogOptions;
+import lamplighter.node.Node;
+import lamplighter.node.Parsing;
+import lamplighter.node.Role;
+import lamplighter.node.Signals;
+import lamplighter.node.admin.AdminOptions;
+import lamplighter.node.admin.AdminServer;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.s3.S3Config;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lamplighter edge}. */
+@Command(
+        name = "edge",
+        description = "Runs an edge, which sends each request to the one box that serves its hostname.",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        footer = {
+            "%nExample:",
+            "  lamplighter edge --bucket s3://fleet --name edge-1 --pool dc --listen 0.0.0.0:8080 --admin :9080"
+        })
+public final class EdgeCommand implements Callable<Integer> {
+    @Option(
+            names = "--name",
+            required = true,
+            paramLabel = "NAME",
+            converter = EdgeName.class,
+            description = "Unique among the running edges.")
+    private String name;
+
+    @Option(
+            names = "--pool",
+            required = true,
+            paramLabel = "POOL",
+            converter = PoolName.class,
+            description = "The site that it runs in.")
+    private String pool;
+
+    @Option(
+            names = "--listen",
+            required = true,
+            paramLabel = "H:P",
+            converter = HostPort.Converter.class,
+            description = "Where clients connect, in plain HTTP.")
+    private HostPort listen;
+
+    @Mixin
+    private AdminOptions adminOptions;
+
+    @Mixin
+    private BucketOptions bucket;
+
+    @Mixin
+    private ProxyOptions proxy;
+
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "How long requests may go on after SIGTERM (default: 30s).")
+    private Duration drainTimeout = Duration.ofSeconds(30);
+
+    @Mixin
+    private LogOptions logs;
+
+    @Mixin
+    private ClockSkewOption skew;
+
+    @Override
+    public Integer call() throws IOException {
+        logs.install(skew.clock());
+        var log = System.getLogger(EdgeCommand.class.getName());
+        var stop = Signals.stopRequested();
+        S3Config config = bucket.config();
+        try (AdminServer admin = adminOptions.server();
+                var node = new Node(Role.EDGE, name, config, skew.clock());
+                var writer = new Node(Role.CLI, name, config, skew.clock());
+                var edge = new Edge(name, pool, node, writer.context(), proxy, admin)) {
+            HostPort adminAddress = admin.start();
+            var address =
+                    new HostPort(listen.host(), edge.start(listen.resolve()).getPort());
+            log.log(
+                    Level.INFO,
+                    "edge %s listens on %s for up to %d connections; its status page is http://%s/"
+                            .formatted(name, address, proxy.limits().connections(), adminAddress));
+            stop.join();
+            log.log(Level.INFO, "draining");
+            if (!edge.drain(drainTimeout)) {
+                log.log(Level.WARNING, "closing the connections left after " + Durations.format(drainTimeout));
+            }
+        }
+        return 0;
+    }
+
+    static final class EdgeName extends Parsing<String> {
+        EdgeName() {
+            super(text -> Profile.checkName("edge", text));
+        }
+    }
+
+    static final class PoolName extends Parsing<String> {
+        PoolName() {
+            super(text -> Profile.checkName("pool", text));
+        }
+    }
+}
