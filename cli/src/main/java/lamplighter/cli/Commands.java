@@ -17,6 +17,7 @@ import lamplighter.cli.hosts.HostsCommand;
 import lamplighter.cli.up.UpCommand;
 import lamplighter.drill.CheckCommand;
 import lamplighter.drill.DrillCommand;
+import lamplighter.edge.EdgeCommand;
 import lamplighter.node.doctor.DoctorCommand;
 import lamplighter.store.StoreCommand;
 
@@ -36,6 +37,7 @@ final class Commands {
             "doctor",
             "recover",
             "store",
+            "edge",
             "box",
             "box-group",
             "guard",
@@ -66,6 +68,7 @@ final class Commands {
             case "doctor" -> new DoctorCommand();
             case "recover" -> new RecoverCommand();
             case "store" -> new StoreCommand();
+            case "edge" -> new EdgeCommand();
             case "box" -> new BoxCommand();
             case "box-group" -> new BoxGroupCommand();
             case "guard" -> new GuardCommand();
