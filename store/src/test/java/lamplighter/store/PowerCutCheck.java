@@ -42,7 +42,8 @@ final class PowerCutCheck {
     private static Void write(Counter counter, URI endpoint, Instant end, AtomicInteger checks)
             throws InterruptedException {
         while (Instant.now().isBefore(end)) {
-            try (var wire = new Wire(endpoint)) {
+            // A machine without power sends no reset, so only a timeout ends the wait for a reply.
+            try (var wire = new Wire(endpoint).waitingAtMost(3000)) {
                 counter.check(wire);
                 checks.incrementAndGet();
                 while (Instant.now().isBefore(end)) {

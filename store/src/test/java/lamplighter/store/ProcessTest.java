@@ -2,6 +2,7 @@ package lamplighter.store;
 
 import static lamplighter.store.Clients.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -106,6 +107,19 @@ class ProcessTest {
     }
 
     @Test
+    void failedDiskWriteStopsTheStoreAndKeepsWhatWasAcknowledged() throws Exception {
+        startUnder(List.of("bash", "-c", "ulimit -f 21504 && exec \"$@\"", "-")); // No file may pass 21 MiB.
+        String fits = "x".repeat(6 << 20);
+        assertThat(Wire.once(endpoint, Wire.put("/yard", "")).status()).isEqualTo(200);
+        assertThat(Wire.once(endpoint, Wire.put("/yard/k", fits)).status()).isEqualTo(200);
+
+        assertThatIOException().isThrownBy(() -> Wire.once(endpoint, Wire.put("/yard/k", "y".repeat(16 << 20))));
+        assertThat(process.waitFor()).isEqualTo(1);
+        start();
+        assertThat(Wire.once(endpoint, Wire.get("/yard/k")).body().equals(fits)).isTrue();
+    }
+
+    @Test
     void flagsOverrideTheProfile() throws Exception {
         start("--profile", "reference", "--max-rps", "7", "--latency-p99", "2s");
 
@@ -174,7 +188,12 @@ class ProcessTest {
     }
 
     private void start(String... flags) throws IOException {
-        var command = new ArrayList<>(List.of(
+        startUnder(List.of(), flags);
+    }
+
+    private void startUnder(List<String> wrapper, String... flags) throws IOException {
+        var command = new ArrayList<>(wrapper);
+        command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xmx128m",

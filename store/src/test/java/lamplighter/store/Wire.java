@@ -43,6 +43,11 @@ final class Wire implements AutoCloseable {
         in = new BufferedInputStream(socket.getInputStream());
     }
 
+    Wire waitingAtMost(int millis) throws IOException {
+        socket.setSoTimeout(millis);
+        return this;
+    }
+
     static Reply once(URI endpoint, String request) throws IOException {
         try (var wire = new Wire(endpoint)) {
             return wire.send(request).read();

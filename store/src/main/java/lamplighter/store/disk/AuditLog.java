@@ -16,12 +16,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One JSON line for each decision, in commit order. After a SIGKILL, the applied lines are exactly the writes that
+ * One JSON line for each decision, in commit order. After a crash or a power cut, the applied lines are exactly the writes that
  * survived.
  *
  * <p>Logging before the commit could record a write that never happened, and logging after it could miss one. So each
  * batch's <em>tail</em> (an offset in this file, then the lines that belong there) is committed with the batch and
- * appended afterwards. A restart finishes an append that was cut short.
+ * appended and synced afterwards. A restart finishes an append that was cut short.
  */
 final class AuditLog implements AutoCloseable {
     private static final int MAX_BODY_BYTES = 8 << 10;
@@ -40,6 +40,7 @@ final class AuditLog implements AutoCloseable {
         if (committedTail.length > 0) {
             log.finish(committedTail);
         }
+        log.file.getFD().sync(); // The next commit replaces the tail.
         return log;
     }
 
@@ -57,6 +58,7 @@ final class AuditLog implements AutoCloseable {
     void append(byte[] tail) throws IOException {
         file.seek(file.length());
         file.write(tail, Long.BYTES, tail.length - Long.BYTES);
+        file.getFD().sync();
     }
 
     @Override
