@@ -106,7 +106,7 @@ public record StoreWrite(
                         body.path("incarnation").asText(),
                         body.path("leaseMillis").asLong() * Time.MILLISECOND,
                         body.path("admitted").asLong() > 0,
-                        state.equals("SEALED"),
+                        state.equals("SEALED") || state.equals("COLLECTED"),
                         state.equals("EVICTED"),
                         body.hasNonNull("witness"),
                         body.at("/verdict/cause").asText());

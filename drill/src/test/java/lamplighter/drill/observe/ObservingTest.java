@@ -1,0 +1,98 @@
+package lamplighter.drill.observe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lamplighter.drill.record.Exchange;
+import lamplighter.drill.record.Exchange.Answer;
+import lamplighter.drill.record.RecordDir;
+import lamplighter.drill.record.Recorder;
+import lamplighter.drill.record.Time;
+import lamplighter.drill.scenario.Attachment.Edge;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ObservingTest {
+    @Test
+    void aRequestThatHangsDelaysNoOtherAndTheOldestMakesRoom() throws Exception {
+        try (var edge = new StandInEdge();
+                var http = new Http("test", Time.NEVER, 2)) {
+            var oldest = new CompletableFuture<Http.Reply>();
+            var newer = new CompletableFuture<Http.Reply>();
+            http.send(Http.Request.get(edge.address(), "/"), oldest::complete);
+            http.send(Http.Request.get(edge.address(), "/"), newer::complete);
+            edge.arrivals.acquire(2);
+            edge.answerFrom("a", 1);
+
+            assertThat(http.call(Http.Request.get(edge.address(), "/")).status())
+                    .isEqualTo(200);
+            assertThat(oldest.join().status()).isEqualTo(Answer.NO_REPLY);
+            assertThat(newer).isNotDone();
+        }
+    }
+
+    @Test
+    void aRequestThatNeverLeftIsToldFromOneThatGotNoReply() throws Exception {
+        try (var http = new Http("test", Time.SECOND, 10)) {
+            Http.Request request;
+            try (var edge = new StandInEdge()) {
+                request = Http.Request.get(edge.address(), "/");
+                assertThat(http.call(request).status()).isEqualTo(Answer.NO_REPLY);
+            }
+            assertThat(http.call(request).status()).isEqualTo(Answer.NOT_SENT);
+        }
+    }
+
+    @Test
+    void probingGoesOnPastHungProbesAndTheOldOwnerUntilANewGenerationAnswers(@TempDir Path root) throws Exception {
+        var dir = new RecordDir(root);
+        var directory = new Directory();
+        directory.add("shop.test", 0);
+        directory.sawOwner(0, "a", 1);
+        try (var edge = new StandInEdge();
+                var recorder = new Recorder(dir);
+                var prober = new Prober(
+                        new Edges(List.of(new Edge("edge", edge.address(), edge.address())), recorder, directory),
+                        directory)) {
+            prober.watch("a", 1);
+            prober.sealed("a");
+            edge.arrivals.acquire(3);
+            edge.answerFrom("a", 1);
+            edge.arrivals.drainPermits();
+            edge.arrivals.acquire(3);
+            assertThat(prober.isProbing("shop.test")).isTrue();
+
+            edge.answerFrom("b", 2);
+            while (prober.isProbing("shop.test")) {
+                Time.sleep(10 * Time.MILLISECOND);
+            }
+        }
+
+        var recorded = new ArrayList<Exchange>();
+        dir.eachExchange(recorded::add);
+        assertThat(recorded).map(probe -> probe.answer().box()).containsSubsequence("a", "b");
+        assertThat(directory.heirsOf("a")).containsExactly("b");
+    }
+
+    @Test
+    void theHottestHostnameGetsItsZipfShare() {
+        List<String> hostnames = IntStream.range(0, 4).mapToObj(i -> "h" + i).toList();
+        var popularity = new Popularity(hostnames, 1, 7);
+        List<String> draws =
+                Stream.generate(popularity::drawByRank).limit(50_000).toList();
+
+        popularity
+                .weightBy(hostname -> hostname)
+                .forEach((hostname, weight) -> assertThat(
+                                draws.stream().filter(hostname::equals).count() / 50_000.0)
+                        .isCloseTo(weight / (1 + 1 / 2.0 + 1 / 3.0 + 1 / 4.0), within(0.01)));
+    }
+}

@@ -1,0 +1,161 @@
+package lamplighter.drill.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static lamplighter.drill.report.Story.SHOP;
+import static lamplighter.drill.report.Story.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.xml.parsers.DocumentBuilderFactory;
+import lamplighter.drill.CheckCommand;
+import lamplighter.drill.record.Exchange.Answer;
+import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.RecordDir;
+import lamplighter.drill.scenario.Action;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class FiguresTest {
+    private static final Answer REFUSED = Answer.failed(503, "orphan");
+
+    @TempDir
+    Path dir;
+
+    private final StringWriter printed = new StringWriter();
+
+    private static double figure(JsonNode report, String path) {
+        assertThat(report.at(path).isNumber()).as(path).isTrue();
+        return report.at(path).asDouble();
+    }
+
+    private int check() {
+        var out = new PrintWriter(printed, true);
+        return new CommandLine(new CheckCommand()).setOut(out).setErr(out).execute(dir.toString());
+    }
+
+    @Test
+    void darkTimeRunsFromTheDeathToTheFirstSuccessAndSplitsIntoSteps() throws IOException {
+        JsonNode report = Story.ofFailover()
+                .rosterDrops(18.7)
+                .ask(10.4, 10.6, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0))
+                .ask(19.1, 19.11, Kind.PROBE, REFUSED)
+                .get(19.29, "b", 2, 0)
+                .get(25, "b", 2, 0)
+                .view(1, "c", "a/1", "c/1")
+                .view(19.99, "c", "c/1")
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/dark_s/p99")).isEqualTo(8.8);
+        String steps = "/dark_by_action/power_off/steps_s/";
+        assertThat(figure(report, steps + "last_beat_to_seal/max")).isEqualTo(8.5);
+        assertThat(figure(report, steps + "seal_to_roster/max")).isEqualTo(0.2);
+        assertThat(figure(report, steps + "roster_to_claim/max")).isEqualTo(0.3);
+        assertThat(figure(report, steps + "claim_to_success/max")).isEqualTo(0.3);
+        assertThat(figure(report, "/all_rebound_s")).isEqualTo(8.5);
+        assertThat(figure(report, "/rebind_max_s")).isEqualTo(9);
+        assertThat(figure(report, "/detection_max_s")).isEqualTo(10);
+        assertThat(figure(report, "/dark_hostname_s/waiting_counted")).isEqualTo(9);
+        assertThat(figure(report, "/moves_by_cause/from_victims")).isEqualTo(1);
+        assertThat(figure(report, "/seals/of_healthy_boxes")).isZero();
+    }
+
+    @Test
+    void aHostnameThatNeverRecoversCountsAtTheRunsLength() throws IOException {
+        JsonNode report =
+                Story.ofFailover().ask(50, 50.1, Kind.PROBE, REFUSED).judge(dir).json();
+
+        assertThat(figure(report, "/dark_s/max")).isEqualTo(100);
+        assertThat(figure(report, "/dark_s/never_back")).isEqualTo(1);
+    }
+
+    @Test
+    void aBoxCutOffIsDarkOnlyFromItsLastAnswer() throws IOException {
+        JsonNode report = Story.ofQuiet()
+                .fault(10, Action.CUT_BUCKET, "a")
+                .until(20)
+                .get(15.99, "a", 1, 0)
+                .ask(17, 17.1, Kind.PROBE, REFUSED)
+                .get(20.99, "a", 1, 0)
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/dark_s/max")).isEqualTo(5);
+        assertThat(figure(report, "/moves")).isZero();
+    }
+
+    @Test
+    void anOutageShowsTheLongestWaitAndWhenAllWasServedAgain() throws IOException {
+        JsonNode report = Story.ofQuiet()
+                .fault(10, Action.STORE_RESTART, "store")
+                .until(22)
+                .ask(17, 23.5, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0))
+                .ask(16, 21, Kind.READ, REFUSED)
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/outages/0/away_s")).isEqualTo(12);
+        assertThat(figure(report, "/outages/0/longest_read_wait_s")).isEqualTo(6.5);
+        assertThat(figure(report, "/outages/0/all_served_again_s")).isEqualTo(1.5);
+        assertThat(figure(report, "/outages/0/failed_reads")).isEqualTo(1);
+        assertThat(figure(report, "/requests/failures/503 orphan")).isEqualTo(1);
+    }
+
+    @Test
+    void aSecondClaimLosesTheRaceButAResentOneDoesNot() throws IOException {
+        JsonNode report = Story.ofFailover()
+                .claim(19.1, "c", 2)
+                .with("outcome", "refused")
+                .claim(19.2, "b", 2)
+                .with("outcome", "refused")
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/claims/lost_race_share")).isEqualTo(0.5);
+    }
+
+    @Test
+    void anAttachedDrillsFaultsComeFromAFile() throws Exception {
+        RecordDir record = new Story()
+                .beats("a", -10, 10)
+                .beats("b", -10, Story.END)
+                .seal(18.5, "a", "box/c")
+                .claim(19, "b", 2)
+                .get(19.99, "b", 2, 0)
+                .save(dir);
+        Files.writeString(record.faults(), """
+                {"faults": [{"at_ms": %d, "do": "power_off", "nodes": ["a"]}]}""".formatted(at(11) / 1000));
+
+        assertThat(check()).isZero();
+
+        assertThat(printed.toString().strip()).contains("PASS").endsWith("dark p99 9.00 s, dark max 9.00 s");
+        var svg = new ByteArrayInputStream(Files.readString(record.timeline()).getBytes(UTF_8));
+        assertThat(DocumentBuilderFactory.newInstance()
+                        .newDocumentBuilder()
+                        .parse(svg)
+                        .getDocumentElement()
+                        .getTextContent())
+                .contains("power_off", "dark hostnames");
+    }
+
+    @Test
+    void checkExits1OnABrokenPromiseAnd2WithoutARecord() throws IOException {
+        assertThat(check()).isEqualTo(2);
+        assertThat(printed.toString()).contains("holds no record");
+
+        RecordDir record = Story.ofQuiet().claim(10, "b", 2).save(dir);
+        assertThat(check()).isEqualTo(1);
+        assertThat(printed.toString()).contains("b/1 took slot 0 from a/1");
+
+        Files.writeString(record.notes(), "{\"note\": \"sta");
+        assertThat(check()).isEqualTo(2);
+        assertThat(printed.toString()).contains("damaged or incomplete");
+    }
+}

@@ -1,0 +1,230 @@
+package lamplighter.drill.report;
+
+import static lamplighter.drill.report.Story.END;
+import static lamplighter.drill.report.Story.SHOP;
+import static lamplighter.drill.report.Story.at;
+import static lamplighter.drill.report.Story.ofFailover;
+import static lamplighter.drill.report.Story.ofQuiet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import lamplighter.drill.record.Exchange.Answer;
+import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.scenario.Action;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each checker catches the fault that it is there for, and lets the nearest lawful story pass. */
+class PlantedFaultsTest {
+    @TempDir
+    Path dir;
+
+    private List<String> brokenBy(Story story) throws IOException {
+        return story.judge(dir).json().path("violations").findValuesAsText("checker").stream()
+                .distinct()
+                .toList();
+    }
+
+    @Test
+    void aProperFailoverBreaksNothing() throws IOException {
+        Story story = ofFailover()
+                .post(5, "a", 1, 1)
+                .get(19.2, "b", 2, 1)
+                .post(20, "b", 2, 2)
+                .view(1, "c", "a/1", "b/1", "c/1")
+                .view(20, "c", "b/1", "c/1");
+        assertThat(brokenBy(story)).isEmpty();
+    }
+
+    @Test
+    void aClaimThatDoesNotRaiseTheGeneration() throws IOException {
+        assertThat(brokenBy(ofQuiet().release(10, "a", 1).claim(11, "b", 2))).isEmpty();
+        assertThat(brokenBy(ofQuiet().release(10, "a", 1).claim(11, "b", 1))).containsExactly("generations_only_rise");
+    }
+
+    @Test
+    void aStaleWriteThatOnlyTheStoreStopped() throws IOException {
+        assertThat(brokenBy(ofFailover().claim(30, "a", 1).with("outcome", "refused")))
+                .isEmpty();
+        assertThat(brokenBy(ofFailover().claim(30, "a", 1).with("outcome", "refused_generation")))
+                .containsExactly("generations_only_rise");
+    }
+
+    @Test
+    void aClientSeesTheGenerationFall() throws IOException {
+        assertThat(brokenBy(ofFailover().get(20, "b", 2, 0).get(21, "a", 1, 0))).contains("generations_only_rise");
+    }
+
+    @Test
+    void aSlowAnswerFromTheOldOwnerIsNoFall() throws IOException {
+        Story story = ofFailover().get(20, "b", 2, 0).ask(10, 21, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0));
+        assertThat(brokenBy(story)).isEmpty();
+    }
+
+    @Test
+    void theStoreForgetsOrDeletesABinding() throws IOException {
+        assertThat(brokenBy(ofFailover().claim(30, "b", 2).with("previous_etag", "older")))
+                .containsExactly("bindings_are_kept");
+        assertThat(brokenBy(ofFailover().claim(30, "b", 2).with("op", "delete").with("body", "")))
+                .containsExactly("bindings_are_kept");
+    }
+
+    @Test
+    void aBindingIsTakenFromALiveOwner() throws IOException {
+        assertThat(brokenBy(ofQuiet().claim(10, "b", 2))).containsExactly("one_owner_at_a_time");
+    }
+
+    @Test
+    void someoneElseReleasesOrClaimsForABox() throws IOException {
+        assertThat(brokenBy(ofQuiet().release(10, "b", 1).claim(11, "b", 2))).containsExactly("one_owner_at_a_time");
+        assertThat(brokenBy(ofQuiet().release(10, "a", 1).bind(11, "cli/x", "b", 2)))
+                .containsExactly("one_owner_at_a_time");
+    }
+
+    @Test
+    void aBoxAnswersAfterItsSealOrItsRelease() throws IOException {
+        assertThat(brokenBy(ofFailover().get(18.6, "a", 1, 0))).containsExactly("only_the_owner_answers");
+        assertThat(brokenBy(ofQuiet().release(10, "a", 1).claim(11, "b", 2).get(10.5, "a", 1, 0)))
+                .containsExactly("only_the_owner_answers");
+    }
+
+    @Test
+    void aBoxAnswersBeforeItsClaimOrWithoutOne() throws IOException {
+        assertThat(brokenBy(ofFailover().get(18.9, "b", 2, 0))).containsExactly("only_the_owner_answers");
+        assertThat(brokenBy(ofFailover().get(30, "c", 2, 0))).containsExactly("only_the_owner_answers");
+    }
+
+    @Test
+    void anotherAppAnswers() throws IOException {
+        assertThat(brokenBy(ofQuiet().ask(1, 2, Kind.READ, new Answer(200, "", "bank.test", "a", 1, 0))))
+                .containsExactly("only_the_owner_answers");
+    }
+
+    @Test
+    void aWokenBoxWouldStillServe() throws IOException {
+        assertThat(brokenBy(ofFailover().note(new Note.Serving(at(50), at(51), "a", Map.of(SHOP, 1L)))))
+                .containsExactly("only_the_owner_answers");
+    }
+
+    @Test
+    void anAcknowledgedPostIsLostInAFailover() throws IOException {
+        assertThat(brokenBy(ofFailover().post(5, "a", 1, 1).get(20, "b", 2, 0))).containsExactly("commits_count_once");
+    }
+
+    @Test
+    void twoConcurrentPostsGetOneCount() throws IOException {
+        assertThat(brokenBy(ofQuiet().post(5, "a", 1, 2).post(5.01, "a", 1, 1))).isEmpty();
+        assertThat(brokenBy(ofQuiet().post(5, "a", 1, 1).post(5.01, "a", 1, 1))).containsExactly("commits_count_once");
+    }
+
+    @Test
+    void aPostRunsTwice() throws IOException {
+        assertThat(brokenBy(ofQuiet().post(5, "a", 1, 2))).containsExactly("commits_count_once");
+    }
+
+    @Test
+    void aPostWithNoAnswerMayHaveRunButARefusedOneMayNot() throws IOException {
+        assertThat(brokenBy(
+                        ofQuiet().ask(5, 9, Kind.WRITE, Answer.failed(502, "")).get(6, "a", 1, 1)))
+                .isEmpty();
+        assertThat(brokenBy(ofQuiet()
+                        .ask(5, 9, Kind.WRITE, Answer.failed(503, "orphan"))
+                        .get(10, "a", 1, 1)))
+                .containsExactly("commits_count_once");
+    }
+
+    @Test
+    void aSealBeforeTheLeaseEndsUnlessByTheBoxsOwnGuard() throws IOException {
+        assertThat(brokenBy(sealedAt(17.9, "box/c"))).containsExactly("beating_boxes_live");
+        assertThat(brokenBy(sealedAt(17.9, "guard/a"))).isEmpty();
+    }
+
+    @Test
+    void aViewDropsABoxThatBeats() throws IOException {
+        assertThat(brokenBy(ofQuiet().view(1, "c", "a/1", "c/1").view(9, "c", "c/1")))
+                .containsExactly("beating_boxes_live");
+    }
+
+    @Test
+    void aBeatAfterTheSeal() throws IOException {
+        assertThat(brokenBy(ofFailover().beats("a", 50, 50))).containsExactly("seals_are_final");
+    }
+
+    @Test
+    void aTwinReplacesAnUnsealedBeat() throws IOException {
+        assertThat(brokenBy(ofFailover().beat(99, "a", "2", "SERVING", "box/a")))
+                .isEmpty();
+        assertThat(brokenBy(ofQuiet().beat(99, "a", "2", "SERVING", "box/a"))).containsExactly("seals_are_final");
+    }
+
+    @Test
+    void aSealLaterThan45Seconds() throws IOException {
+        assertThat(brokenBy(sealedAt(55, "box/c"))).isEmpty();
+        assertThat(brokenBy(sealedAt(56, "box/c"))).containsExactly("deaths_known_in_45s");
+    }
+
+    @Test
+    void aLongSilenceThatNobodyNotices() throws IOException {
+        Story story = new Story().beats("a", -10, 10).beats("a", 60, END).beats("b", -10, END);
+        assertThat(brokenBy(story)).containsExactly("deaths_known_in_45s");
+    }
+
+    @Test
+    void aBoxThatStillShowsTheDeadAliveUnlessItWasAway() throws IOException {
+        assertThat(brokenBy(ofFailover().view(56, "b", "a/1", "b/1"))).containsExactly("deaths_known_in_45s");
+        assertThat(brokenBy(ofFailover()
+                        .view(56, "b", "a/1", "b/1")
+                        .fault(50, Action.CUT_BUCKET, "b")
+                        .until(55)))
+                .isEmpty();
+    }
+
+    @Test
+    void anOutageMovesTheDeadlinesAndNoFurther() throws IOException {
+        assertThat(brokenBy(sealedAt(75, "box/c")
+                        .fault(12, Action.STORE_RESTART, "store")
+                        .until(60)))
+                .isEmpty();
+        assertThat(brokenBy(sealedAt(76, "box/c")
+                        .fault(12, Action.STORE_RESTART, "store")
+                        .until(60)))
+                .containsExactly("deaths_known_in_45s");
+    }
+
+    @Test
+    void anOrphanIsClaimedLateOrNever() throws IOException {
+        assertThat(brokenBy(orphaned().claim(70, "b", 2))).isEmpty();
+        assertThat(brokenBy(orphaned().claim(71, "b", 2))).containsExactly("orphans_rebound_in_60s");
+        assertThat(brokenBy(orphaned())).containsExactly("orphans_rebound_in_60s");
+        assertThat(brokenBy(ofQuiet().release(10, "a", 1))).containsExactly("orphans_rebound_in_60s");
+    }
+
+    @Test
+    void nothingIsOwedWhileNoBoxIsLive() throws IOException {
+        Story story = orphaned().fault(11, Action.POWER_OFF, "a").fault(20, Action.PAUSE, "b");
+        assertThat(brokenBy(story.fault(20, Action.POWER_OFF, "c"))).isEmpty();
+    }
+
+    @Test
+    void aNodeExitsUnaskedOrTheLogCannotBeRead() throws IOException {
+        assertThat(brokenBy(ofQuiet().note(new Note.Trouble(at(3), "box a exited 1 unasked"))))
+                .containsExactly("nothing_else_breaks");
+        assertThat(brokenBy(ofQuiet().claim(3, "a", 1).with("body", ""))).containsExactly("nothing_else_breaks");
+    }
+
+    private static Story orphaned() {
+        return new Story().beats("a", -10, 10).beats("b", -10, END).seal(19, "a", "box/c");
+    }
+
+    private static Story sealedAt(double second, String client) {
+        return new Story()
+                .beats("a", -10, 10)
+                .beats("b", -10, END)
+                .seal(second, "a", client)
+                .claim(second + 1, "b", 2);
+    }
+}
