@@ -42,8 +42,11 @@ final class Pipe<Out> {
     private <In> void read(InputStream input, Class<In> incoming, Consumer<In> received) {
         try (var lines = new BufferedReader(new InputStreamReader(input, UTF_8))) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                received.accept(Json.decode(line.getBytes(UTF_8), incoming)
-                        .orElseThrow(() -> new IOException("a message was garbled")));
+                // Anything else is the JVM's own output, which some of its flags send to standard output.
+                if (line.startsWith("{")) {
+                    received.accept(Json.decode(line.getBytes(UTF_8), incoming)
+                            .orElseThrow(() -> new IOException("a message was garbled")));
+                }
             }
         } catch (IOException e) {
             LOG.log(WARNING, "the pipe between agent and guard failed: " + e.getMessage());

@@ -3,7 +3,7 @@ package lamplighter.box.guard;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** What a guard tells its agent. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
 sealed interface ToAgent {
     /** Answers a ping, and the set-up. */
     record Alive() implements ToAgent {}

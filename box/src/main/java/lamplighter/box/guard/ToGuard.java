@@ -6,7 +6,7 @@ import lamplighter.box.process.RunnerSettings;
 import org.jspecify.annotations.Nullable;
 
 /** What an agent tells its guard. Both always come from one release, so this is not a stored format. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
 public sealed interface ToGuard {
     /** The first message. A box with the demo app has no runner. */
     record Setup(@Nullable RunnerSettings runner) implements ToGuard {}
