@@ -1,7 +1,5 @@
 package lamplighter.cli.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import lamplighter.cli.common.OperatorCommand;
 import lamplighter.protocol.operator.ClusterSettings;
@@ -26,12 +24,7 @@ final class SetCommand extends OperatorCommand {
 
     @Override
     protected int run() {
-        SettingsEdit edit;
-        try {
-            edit = new SettingsEdit(pairs);
-        } catch (IllegalArgumentException e) {
-            throw wrongUsage(requireNonNull(e.getMessage()));
-        }
+        SettingsEdit edit = usable(() -> new SettingsEdit(pairs));
         // First, because it is the only one that can be refused.
         edit.slots().ifPresent(limit -> change(changes -> changes.raiseSlotLimit(limit)));
         await(context -> ClusterSettings.set(context, edit::applyTo));

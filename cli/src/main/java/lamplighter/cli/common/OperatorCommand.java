@@ -1,5 +1,7 @@
 package lamplighter.cli.common;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.LogFormat;
 import lamplighter.node.Logs;
@@ -106,6 +109,15 @@ public abstract class OperatorCommand implements Callable<Integer> {
 
     protected final ParameterException wrongUsage(String message) {
         return new ParameterException(spec.commandLine(), message);
+    }
+
+    /** For lists of arguments: picocli would report one that its converter rejects only as unmatched. */
+    protected final <T> T usable(Supplier<T> parse) {
+        try {
+            return parse.get();
+        } catch (IllegalArgumentException e) {
+            throw wrongUsage(requireNonNull(e.getMessage()));
+        }
     }
 
     protected static ObjectNode object() {

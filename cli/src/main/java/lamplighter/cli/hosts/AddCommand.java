@@ -2,6 +2,7 @@ package lamplighter.cli.hosts;
 
 import java.util.List;
 import lamplighter.cli.common.Converters;
+import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.operator.Assignment;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,11 +14,7 @@ import picocli.CommandLine.Parameters;
         description = "Adds hostnames: all of them, or none.",
         footer = "%nExample:%n  lamplighter hosts add shop.example.com '*.shop.example.com' --app shop")
 final class AddCommand extends AddingCommand {
-    @Parameters(
-            arity = "1..*",
-            paramLabel = "HOSTNAME",
-            converter = Converters.Host.class,
-            description = "A name, or a wildcard for one label.")
+    @Parameters(arity = "1..*", paramLabel = "HOSTNAME", description = "A name, or a wildcard for one label.")
     private List<String> hostnames;
 
     @Option(
@@ -29,10 +26,11 @@ final class AddCommand extends AddingCommand {
 
     @Override
     protected int run() {
-        add(hostnames.stream()
+        add(usable(() -> hostnames.stream()
+                .map(Hostname::normalise)
                 .distinct()
                 .map(hostname -> new Assignment(hostname, app))
-                .toList());
+                .toList()));
         return 0;
     }
 }

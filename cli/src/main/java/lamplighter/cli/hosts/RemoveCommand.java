@@ -1,9 +1,9 @@
 package lamplighter.cli.hosts;
 
 import java.util.List;
-import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
+import lamplighter.protocol.catalog.Hostname;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -12,16 +12,14 @@ import picocli.CommandLine.Parameters;
         description = "Removes hostnames. Their apps keep their state.",
         footer = "%nExample:%n  lamplighter hosts remove shop.example.com")
 final class RemoveCommand extends ReportingCommand {
-    @Parameters(
-            arity = "1..*",
-            paramLabel = "HOSTNAME",
-            converter = Converters.Host.class,
-            description = "A name or a wildcard, as it was added.")
+    @Parameters(arity = "1..*", paramLabel = "HOSTNAME", description = "A name or a wildcard, as it was added.")
     private List<String> hostnames;
 
     @Override
     protected int run() {
-        int removed = change(changes -> changes.remove(hostnames, progress()));
+        List<String> names =
+                usable(() -> hostnames.stream().map(Hostname::normalise).toList());
+        int removed = change(changes -> changes.remove(names, progress()));
         report(object().put("removed", removed), "Removed " + Words.count(removed, "hostname") + ".");
         return 0;
     }

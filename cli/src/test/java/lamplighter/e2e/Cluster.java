@@ -1,0 +1,164 @@
+package lamplighter.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A fleet of real {@code bin/lamplighter} processes on loopback, for end-to-end tests. Closing it kills them all.
+ *
+ * <pre>
+ * try (var cluster = Cluster.start(dir)) {
+ *     cluster.box("a");
+ *     Daemon edge = cluster.edge("e");
+ *     cluster.ok("hosts", "add", "shop.example");
+ *     JsonNode answer = edge.served("shop.example");
+ * }
+ * </pre>
+ */
+public final class Cluster implements AutoCloseable {
+    /** Long enough for a slow machine. No test depends on speed. */
+    public static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    static final String BUCKET = "s3://fleet";
+
+    private final Path dir;
+    private final String storeAddress = Launcher.freeAddress();
+    private final Launcher launcher;
+    private final List<Daemon> daemons = new ArrayList<>();
+    private Daemon store;
+
+    private Cluster(Path dir) {
+        this.dir = dir;
+        launcher = new Launcher(dir, Map.of("LAMPLIGHTER_BUCKET", BUCKET, "LAMPLIGHTER_ENDPOINT", endpoint()));
+    }
+
+    /** A store, with a cluster in it. */
+    public static Cluster start(Path dir, String... initFlags) {
+        return opened(dir, cluster -> cluster.ok(join(List.of("init"), initFlags)));
+    }
+
+    /** A store, with nothing in it. */
+    public static Cluster storeOnly(Path dir) {
+        return opened(dir, _ -> {});
+    }
+
+    private static Cluster opened(Path dir, Consumer<Cluster> setUp) {
+        var cluster = new Cluster(dir);
+        try {
+            cluster.startStore();
+            setUp.accept(cluster);
+            return cluster;
+        } catch (RuntimeException | AssertionError e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public String endpoint() {
+        return "http://" + storeAddress;
+    }
+
+    public Path storeDisk() {
+        return dir.resolve("store");
+    }
+
+    public Daemon store() {
+        return store;
+    }
+
+    /** Starts the store on its usual address and disk, also after it was killed. */
+    public void startStore() {
+        store = daemon(
+                "store",
+                storeAddress,
+                storeAddress,
+                "store",
+                "--listen",
+                storeAddress,
+                "--data",
+                storeDisk().toString());
+        store.awaitListening();
+    }
+
+    /** Starts a box, and returns at once. Unless the flags name an app, it has the demo app. */
+    public Daemon box(String name, String... flags) {
+        var arguments = new ArrayList<>(List.of("--data", dir.resolve(name).toString()));
+        if (Stream.of(flags).noneMatch(flag -> flag.startsWith("--app-command") || flag.startsWith("--app-driver"))) {
+            arguments.add("--demo-app");
+        }
+        return node("box", name, join(arguments, flags));
+    }
+
+    /** Starts an edge, and returns at once. */
+    public Daemon edge(String name, String... flags) {
+        return node("edge", name, flags);
+    }
+
+    /** Runs a command against this cluster's bucket. */
+    public Result run(String... arguments) {
+        return launcher.run(arguments);
+    }
+
+    /** Runs a command that must exit 0, and returns what it printed. */
+    public String ok(String... arguments) {
+        Result result = run(arguments);
+        assertThat(result.exit()).as("%s: %s", List.of(arguments), result).isZero();
+        return result.out();
+    }
+
+    /** Runs a command with {@code --json}, whatever it exits with. */
+    public JsonNode json(String... arguments) {
+        return Launcher.parse(run(join(List.of(arguments), "--json")).out());
+    }
+
+    /** Waits until that many boxes are members, every hostname is served, and no slot is moving. */
+    public void awaitSettled(int boxes) {
+        await().atMost(PATIENCE).pollInterval(Duration.ofMillis(300)).untilAsserted(() -> {
+            JsonNode status = json("status");
+            assertThat(status.path("settled").asBoolean()
+                            && status.path("boxes").asInt() == boxes)
+                    .as("settled on %d boxes: %s", boxes, status)
+                    .isTrue();
+        });
+    }
+
+    /** Direct access to the stored objects. The caller closes it. */
+    public Shelf shelf() {
+        return new Shelf(endpoint());
+    }
+
+    @Override
+    public void close() {
+        daemons.forEach(Daemon::powerOff);
+    }
+
+    private Daemon node(String role, String name, String... flags) {
+        String listen = Launcher.freeAddress();
+        String admin = Launcher.freeAddress();
+        return daemon(
+                name,
+                listen,
+                admin,
+                join(List.of(role, "--name", name, "--pool", "test", "--listen", listen, "--admin", admin), flags));
+    }
+
+    private Daemon daemon(String name, String listen, String admin, String... arguments) {
+        Path log = dir.resolve(name + ".log");
+        var daemon = new Daemon(name, launcher.start(log, arguments), listen, admin, log);
+        daemons.add(daemon);
+        return daemon;
+    }
+
+    private static String[] join(List<String> first, String... rest) {
+        return Stream.concat(first.stream(), Stream.of(rest)).toArray(String[]::new);
+    }
+}

@@ -1,0 +1,109 @@
+package lamplighter.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operators' commands as a user runs them, against a store with no boxes. */
+class CommandsIT {
+    @TempDir
+    Path dir;
+
+    @Test
+    void hostnamesAreImportedExportedAndRemoved() throws IOException {
+        try (var cluster = Cluster.start(dir)) {
+            assertThat(cluster.ok("init")).contains("already holds cluster");
+            Path file = Files.writeString(
+                    dir.resolve("hosts.csv"),
+                    "\uFEFFCustomers\r\nHostname;App\r\nBücher.example.;books\r\n*.Shop.example;\r\n");
+
+            assertThat(cluster.json("hosts", "import", file.toString())
+                            .path("added")
+                            .asInt())
+                    .isEqualTo(2);
+
+            String export = cluster.ok("hosts", "export");
+            assertThat(export).isEqualTo("hostname,app\n*.shop.example,_.shop.example\nxn--bcher-kva.example,books\n");
+            Files.writeString(file, export);
+            assertThat(cluster.ok("hosts", "import", file.toString())).contains("Added 0 hostnames; 2 already there");
+
+            JsonNode shown = cluster.json("hosts", "show", "WWW.shop.example");
+            assertThat(shown.path("wildcard").asText()).isEqualTo("*.shop.example");
+            assertThat(shown.path("why_dark").asText()).contains("no box is running");
+            Result status = cluster.run("status");
+            assertThat(status.exit()).isEqualTo(1);
+            assertThat(status.out()).contains("2 dark");
+
+            cluster.ok("hosts", "remove", "*.shop.example", "xn--bcher-kva.example");
+            assertThat(cluster.ok("status")).contains("0, none dark");
+        }
+    }
+
+    @Test
+    void badInputChangesNothing() throws IOException {
+        try (var cluster = Cluster.start(dir);
+                var shelf = cluster.shelf()) {
+            cluster.ok("hosts", "add", "shop.example", "--app", "shop");
+            var before = shelf.tags("");
+            Path malformed = Files.writeString(dir.resolve("malformed.txt"), "good.example\n\nhttp://bad.example\n");
+            Path taken =
+                    Files.writeString(dir.resolve("taken.csv"), "hostname,app\nnew.example,new\nshop.example,other\n");
+            Path good = Files.writeString(dir.resolve("good.txt"), "good.example\n");
+
+            assertRefused(cluster.run("hosts", "import", malformed.toString()), 1, "line 3: 'http://bad.example'");
+            assertRefused(
+                    cluster.run("hosts", "import", taken.toString()), 1, "line 3: shop.example belongs to app shop");
+            assertRefused(cluster.run("hosts", "add", "good.example", "bad..example"), 2, "empty label");
+            assertRefused(
+                    cluster.run("hosts", "remove", "shop.example", "shpo.example"), 1, "no hostname shpo.example");
+            assertRefused(cluster.run("cluster", "set", "lease=10s", "budgte=5"), 2, "no setting 'budgte'");
+            assertRefused(cluster.run("cluster", "set", "lease=10s", "slots=1"), 1, "can only be raised");
+            assertRefused(cluster.run("drain", "nobody"), 1, "no box nobody");
+            assertThat(cluster.ok("hosts", "import", "--dry-run", good.toString()))
+                    .contains("Would add 1 hostname.");
+
+            assertThat(shelf.tags("")).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aNewerFormatIsRefused() {
+        try (var cluster = Cluster.start(dir);
+                var shelf = cluster.shelf()) {
+            shelf.overwrite("cluster", "{\"format\":2,\"id\":\"future\"}");
+            var before = shelf.tags("");
+
+            for (String command : List.of("init", "hosts add a.example", "cluster set lease=9s", "status", "recover")) {
+                assertRefused(cluster.run(command.split(" ", -1)), 1, "has format 2");
+            }
+
+            assertThat(shelf.tags("")).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aBucketThatCannotBeUsedIsExplained() {
+        try (var cluster = Cluster.storeOnly(dir)) {
+            assertRefused(cluster.run("hosts", "add", "a.example"), 1, "run 'lamplighter init'");
+
+            var wrongKey = new Launcher(dir, Map.of("AWS_SECRET_ACCESS_KEY", "mistyped"));
+            assertRefused(
+                    wrongKey.run("status", "--bucket", Cluster.BUCKET, "--endpoint", cluster.endpoint()),
+                    1,
+                    "SignatureDoesNotMatch");
+        }
+    }
+
+    private static void assertRefused(Result result, int exit, String reason) {
+        assertThat(result.exit()).as("%s", result).isEqualTo(exit);
+        assertThat(result.err()).contains(reason).doesNotContain("\tat ", "Exception");
+        assertThat(result.out()).isEmpty();
+    }
+}

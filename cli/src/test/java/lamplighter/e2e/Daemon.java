@@ -1,0 +1,145 @@
+package lamplighter.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A running store, box or edge. Addresses are {@code host:port}. */
+public record Daemon(String name, Process process, String listen, String admin, Path logFile) {
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+
+    /** One request to the listener, for that hostname. */
+    public HttpResponse<String> request(String method, String hostname, String path) {
+        return send(to(listen, path).header("Host", hostname).method(method, HttpRequest.BodyPublishers.noBody()));
+    }
+
+    /** One GET to the admin port. */
+    public HttpResponse<String> admin(String path) {
+        return send(to(admin, path));
+    }
+
+    /** Asks this edge for the hostname until an app answers, and returns the app's JSON. */
+    public JsonNode served(String hostname) {
+        return served(hostname, _ -> true);
+    }
+
+    /** As above, until the answer is one that is wanted. */
+    public JsonNode served(String hostname, Predicate<JsonNode> wanted) {
+        return Launcher.parse(awaitReply(
+                        hostname, reply -> reply.statusCode() == 200 && wanted.test(Launcher.parse(reply.body())))
+                .body());
+    }
+
+    public HttpResponse<String> awaitReply(String hostname, Predicate<HttpResponse<String>> wanted) {
+        return await(name + " answering for " + hostname + "; its log is " + logFile)
+                .atMost(Cluster.PATIENCE)
+                .ignoreException(UncheckedIOException.class)
+                .until(() -> request("GET", hostname, "/"), wanted);
+    }
+
+    /** Adds one to the demo app's counter. Only a refusal is tried again, since no app has seen that. */
+    public JsonNode increment(String hostname) {
+        HttpResponse<String> reply = await().atMost(Cluster.PATIENCE)
+                .until(
+                        () -> request("POST", hostname, "/"),
+                        answer -> answer.headers()
+                                .firstValue("Lamplighter-Refused")
+                                .isEmpty());
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+        return Launcher.parse(reply.body());
+    }
+
+    public void awaitListening() {
+        URI uri = URI.create("http://" + listen);
+        await(name + " listening")
+                .atMost(Cluster.PATIENCE.multipliedBy(3)) // The launcher may have to build first.
+                .failFast(() -> assertThat(process.isAlive()).as(this::log).isTrue())
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .untilAsserted(() -> new Socket(uri.getHost(), uri.getPort()).close());
+    }
+
+    public String log() {
+        try {
+            return Files.readString(logFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** SIGKILL to this process alone: a box's guard lives on. */
+    public void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    /** Ends it with its guard and apps, all frozen first so that none sees another go. */
+    public void powerOff() {
+        List<ProcessHandle> family = Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                .filter(ProcessHandle::isAlive)
+                .toList();
+        if (!family.isEmpty()) {
+            signal("STOP", family);
+            family.forEach(ProcessHandle::destroyForcibly);
+        }
+        process.onExit().join();
+    }
+
+    /** Sends SIGTERM, and returns the exit code. */
+    public int terminate() {
+        process.destroy();
+        return process.onExit()
+                .orTimeout(Cluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .join()
+                .exitValue();
+    }
+
+    /** Sends a signal, such as {@code STOP}, to this process alone. */
+    public void signal(String signal) {
+        signal(signal, List.of(process.toHandle()));
+    }
+
+    private static void signal(String signal, List<ProcessHandle> processes) {
+        String pids =
+                processes.stream().map(handle -> Long.toString(handle.pid())).collect(Collectors.joining(" "));
+        try {
+            new ProcessBuilder("/bin/sh", "-c", "kill -" + signal + " " + pids)
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static HttpRequest.Builder to(String address, String path) {
+        return HttpRequest.newBuilder(URI.create("http://" + address + path)).timeout(Cluster.PATIENCE);
+    }
+
+    private static HttpResponse<String> send(HttpRequest.Builder request) {
+        try {
+            return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package lamplighter.e2e;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Starts {@code bin/lamplighter} with static keys, and with none of the developer's own settings. */
+public record Launcher(Path dir, Map<String, String> variables) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Below the ephemeral range, so that no outgoing connection takes a port between the probe and its use. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+
+    private static final Set<String> INHERITED =
+            Set.of("LAMPLIGHTER_BUILD", "LAMPLIGHTER_AOT", "LAMPLIGHTER_JAVA_OPTS");
+
+    /** As {@code host:port}. */
+    public static String freeAddress() {
+        while (true) {
+            try (var probe = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.ofLiteral("127.0.0.1"))) {
+                return "127.0.0.1:" + probe.getLocalPort();
+            } catch (IOException _) {
+                // In use: try the next.
+            }
+        }
+    }
+
+    static JsonNode parse(String json) {
+        try {
+            return JSON.readTree(json);
+        } catch (IOException e) {
+            throw new AssertionError("not JSON: " + json, e);
+        }
+    }
+
+    public Process start(Path log, String... arguments) {
+        try {
+            return builder(arguments)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Result run(String... arguments) {
+        try {
+            Path out = Files.createTempFile(dir, "command", ".out");
+            Path err = Files.createTempFile(dir, "command", ".err");
+            Process process = builder(arguments)
+                    .redirectOutput(out.toFile())
+                    .redirectError(err.toFile())
+                    .start();
+            process.getOutputStream().close();
+            try {
+                process.onExit()
+                        .orTimeout(3 * Cluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                        .join();
+            } finally {
+                process.destroyForcibly();
+            }
+            return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ProcessBuilder builder(String... arguments) {
+        var command = new ArrayList<>(List.of(System.getProperty("lamplighter.launcher")));
+        command.addAll(List.of(arguments));
+        var builder = new ProcessBuilder(command).directory(dir.toFile());
+        Map<String, String> environment = builder.environment();
+        environment
+                .keySet()
+                .removeIf(name ->
+                        name.startsWith("AWS_") || (name.startsWith("LAMPLIGHTER_") && !INHERITED.contains(name)));
+        environment.putAll(Shelf.KEYS);
+        environment.putAll(variables);
+        return builder;
+    }
+}

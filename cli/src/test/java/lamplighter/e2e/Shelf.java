@@ -1,0 +1,90 @@
+package lamplighter.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.net.URI;
+import java.time.Clock;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import lamplighter.node.Node;
+import lamplighter.node.Role;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Location;
+import lamplighter.s3.S3Config;
+
+/** A cluster's stored objects, for tests that inspect or damage them. */
+public final class Shelf implements AutoCloseable {
+    static final Map<String, String> KEYS = Map.of(
+            "AWS_ACCESS_KEY_ID", "devkey",
+            "AWS_SECRET_ACCESS_KEY", "devsecret123",
+            "AWS_REGION", "us-east-1",
+            "AWS_EC2_METADATA_DISABLED", "true");
+
+    private final Node node;
+
+    Shelf(String endpoint) {
+        var aws = new AwsEnvironment(KEYS);
+        var config = new S3Config(
+                Location.parse(Cluster.BUCKET), URI.create(endpoint), aws.region(), aws.credentials(), null, false);
+        node = new Node(Role.CLI, "test", config, Clock.systemUTC());
+    }
+
+    /** The keys under the prefix, with their tags. */
+    public SortedMap<String, String> tags(String prefix) {
+        var tags = new TreeMap<String, String>();
+        call(context -> Futures.list(context, prefix))
+                .entries()
+                .forEach(entry -> tags.put(entry.key(), entry.tag().value()));
+        return tags;
+    }
+
+    public String text(String key) {
+        return new String(
+                call(context -> Futures.object(context, key)).orElseThrow().body(), UTF_8);
+    }
+
+    /** Replaces the object, whoever else is writing it. It keeps a binding's generation, or the store would refuse. */
+    public void overwrite(String key, String body) {
+        Pursuit.Outcome outcome;
+        do {
+            GetResult.Found found =
+                    call(context -> Futures.object(context, key)).orElseThrow();
+            OptionalLong generation = key.startsWith(Binding.PREFIX)
+                    ? OptionalLong.of(Json.decode(found.body(), Binding.class)
+                            .orElseThrow()
+                            .generation())
+                    : OptionalLong.empty();
+            outcome = call(
+                    context -> Futures.write(context, new Write(key, found.tag(), body.getBytes(UTF_8), generation)));
+        } while (outcome instanceof Pursuit.Lost);
+    }
+
+    public void delete(String key) {
+        call(context -> Futures.delete(context, key));
+    }
+
+    @Override
+    public void close() {
+        node.close();
+    }
+
+    private <T> T call(Function<Context, CompletableFuture<T>> action) {
+        return completedFuture(node.context())
+                .thenComposeAsync(action, node.context().scheduler())
+                .orTimeout(Cluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    }
+}
