@@ -1,0 +1,79 @@
+# shellcheck shell=bash disable=SC2154 # bench/proxy/run sets dir, threads and apps.
+# Configures each peer to do an edge's work: route by Host, set X-Forwarded-* and Lamplighter-Route, and keep
+# connections to the boxes open over mutual TLS 1.3. Each line of $dir/routes is APP ADDRESS ENVELOPE.
+
+hostnames_of() {
+  awk -F, -v app="$1" '$2 == app { print $1 }' "$dir/hostnames.csv"
+}
+
+nginx_config() {
+  local app address envelope
+  cat <<EOF
+daemon off;
+pid $dir/nginx.pid;
+error_log stderr;
+worker_processes $threads;
+events { worker_connections 4096; }
+http {
+  access_log off;
+  client_body_temp_path $dir; proxy_temp_path $dir; fastcgi_temp_path $dir; uwsgi_temp_path $dir; scgi_temp_path $dir;
+  keepalive_requests 1000000000;
+  map_hash_max_size 4194304;
+  map_hash_bucket_size 256;
+  map \$host \$app {
+$(awk -F, 'NR > 1 { print $1, $2 ";" }' "$dir/hostnames.csv")
+  }
+  map \$app \$box {
+$(while read -r app address envelope; do echo "$app box${address#*:};"; done <"$dir/routes")
+  }
+  map \$app \$envelope {
+$(while read -r app address envelope; do echo "$app \"$envelope\";"; done <"$dir/routes")
+  }
+$(cut -d' ' -f2 "$dir/routes" | sort -u | while read -r address; do
+    echo "upstream box${address#*:} { server $address; keepalive 256; keepalive_requests 1000000000; }"
+  done)
+  server {
+    listen 127.0.0.1:$1 reuseport;
+    location / {
+      proxy_pass https://\$box;
+      proxy_http_version 1.1;
+      proxy_ssl_protocols TLSv1.3;
+      proxy_ssl_certificate $dir/peer.crt;
+      proxy_ssl_certificate_key $dir/peer.key;
+      proxy_set_header Connection "";
+      proxy_set_header Host \$http_host;
+      proxy_set_header X-Forwarded-For \$remote_addr;
+      proxy_set_header X-Forwarded-Host \$http_host;
+      proxy_set_header X-Forwarded-Proto http;
+      proxy_set_header Lamplighter-Route \$envelope;
+    }
+  }
+}
+EOF
+}
+
+caddy_config() {
+  local app address envelope
+  while read -r app address envelope; do
+    hostnames_of "$app" | jq -Rn --arg address "$address" --arg envelope "$envelope" --arg dir "$dir" '{
+      match: [{host: [inputs]}], terminal: true,
+      handle: [{handler: "reverse_proxy", upstreams: [{dial: $address}],
+        headers: {request: {set: {"Lamplighter-Route": [$envelope]}}},
+        transport: {protocol: "http", versions: ["1.1"], compression: false, keep_alive: {max_idle_conns_per_host: 256},
+          tls: {insecure_skip_verify: true, client_certificate_file: "\($dir)/peer.crt",
+            client_certificate_key_file: "\($dir)/peer.key"}}}]}'
+  done <"$dir/routes" | jq -sc --arg listen "127.0.0.1:$1" '{
+    admin: {disabled: true, config: {persist: false}},
+    apps: {http: {servers: {bench: {listen: [$listen], automatic_https: {disable: true}, routes: .}}}}}'
+}
+
+# Traefik tries its routers one by one, so a router for each hostname would measure only that. It gets one for each
+# app instead, matched by suffix, and so looks no hostname up at all.
+traefik_config() {
+  jq -Rn --arg dir "$dir" '[inputs | split(" ") | {app: .[0], address: .[1], envelope: (.[2:] | join(" "))}] | {http: {
+    routers: map({(.app): {rule: "HostRegexp(`\\.\(.app)\\.example$`)", service: .app, middlewares: [.app]}}) | add,
+    middlewares: map({(.app): {headers: {customRequestHeaders: {"Lamplighter-Route": .envelope}}}}) | add,
+    services: map({(.app): {loadBalancer: {serversTransport: "boxes", servers: [{url: "https://\(.address)"}]}}}) | add,
+    serversTransports: {boxes: {insecureSkipVerify: true, disableHTTP2: true, maxIdleConnsPerHost: 256,
+      certificates: [{certFile: "\($dir)/peer.crt", keyFile: "\($dir)/peer.key"}]}}}}' "$dir/routes"
+}
