@@ -10,9 +10,10 @@ import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 
 /** All that a state machine is handed from outside. Only start-up code and the simulator make one, once per node. */
-public record Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events, Climate climate) {
+public record Context(
+        Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events, Climate climate, Decoder decoder) {
     public Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events) {
-        this(scheduler, bucket, random, events, new Climate());
+        this(scheduler, bucket, random, events, new Climate(), Json::decode);
     }
 
     public LocalTick now() {

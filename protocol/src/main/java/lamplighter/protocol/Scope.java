@@ -24,7 +24,8 @@ public final class Scope {
                 new ScopedBucket(outer.bucket()),
                 outer.random(),
                 outer.events(),
-                outer.climate());
+                outer.climate(),
+                outer.decoder());
     }
 
     public Context context() {

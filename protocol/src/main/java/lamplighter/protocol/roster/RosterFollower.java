@@ -188,7 +188,8 @@ public final class RosterFollower {
         call = Reading.get(context, RosterHead.KEY, tag, result -> {
             if (result instanceof GetResult.Found found) {
                 storeNow = found.now();
-                Json.decode(found.body(), RosterHead.class)
+                context.decoder()
+                        .decode(found.body(), RosterHead.class)
                         .ifPresentOrElse(
                                 read -> received(read, found, knownRevision), () -> unusable("the roster is corrupt"));
             } else if (result instanceof GetResult.Unchanged(StoreTime now)) {
@@ -229,7 +230,8 @@ public final class RosterFollower {
         }
         RosterHead.Snapshot snapshot = requireNonNull(read.snapshot());
         call = Reading.object(context, snapshot.key(), stored -> {
-            Optional<Roster> base = stored == null ? Optional.empty() : Json.decode(stored.body(), Roster.class);
+            Optional<Roster> base =
+                    stored == null ? Optional.empty() : context.decoder().decode(stored.body(), Roster.class);
             if (base.isPresent() && base.get().epoch() == snapshot.epoch()) {
                 context.report(Event.SNAPSHOT_READ, "read the roster's snapshot of epoch " + snapshot.epoch());
                 catchUp(read, found, base.get());

@@ -1,0 +1,111 @@
+package lamplighter.simulator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.simulator.scenario.Performance;
+import lamplighter.simulator.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "scenario",
+        description = "Models the timing of scenario files under the reference store profile.",
+        footer = "%nExample: bin/simulate scenario scenarios/pool-loss.json --set witness=on")
+final class ScenarioCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(arity = "1..*", paramLabel = "FILE")
+    private List<Path> files;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "lease, budget, rebalance, witness or slots.")
+    private Map<String, String> overrides = new LinkedHashMap<>();
+
+    @Option(names = "--seed", paramLabel = "N", description = "In place of the file's.")
+    private @Nullable Long seed;
+
+    @Option(names = "--boxes", paramLabel = "N", description = "In place of the file's; the pools keep their shares.")
+    private @Nullable Integer boxes;
+
+    @Option(names = "--hostnames", paramLabel = "N", description = "In place of the file's.")
+    private @Nullable Integer hostnames;
+
+    @Option(names = "--edges", paramLabel = "N", description = "In place of the file's.")
+    private @Nullable Integer edges;
+
+    @Option(names = "--trace", description = "Prints the trace too.")
+    private boolean trace;
+
+    @Override
+    public Integer call() {
+        PrintWriter out = spec.commandLine().getOut();
+        boolean kept = true;
+        for (Path file : files) {
+            long began = System.nanoTime();
+            Performance.Report report = prepare(file, out).run();
+            out.printf(
+                    "%s, modelled in %d s%n",
+                    file, Duration.ofNanos(System.nanoTime() - began).toSeconds());
+            report.figures().forEach((name, value) -> out.printf("  %-20s %s%n", name, value));
+            out.printf(
+                    "  %-20s %s%n", "promises", report.violation() == null ? "kept" : "BROKEN " + report.violation());
+            kept &= report.violation() == null;
+        }
+        return kept ? 0 : 1;
+    }
+
+    private Performance prepare(Path file, PrintWriter out) {
+        try {
+            Scenario read = Scenario.read(file);
+            Scenario scenario = read.resized(
+                    requireNonNullElse(boxes, read.boxes()),
+                    requireNonNullElse(hostnames, read.hostnames()),
+                    requireNonNullElse(edges, read.edges()));
+            var wanted = new LinkedHashMap<>(requireNonNullElse(scenario.settings(), Map.of()));
+            wanted.putAll(overrides);
+            String slots = wanted.remove("slots");
+            Settings settings = Settings.DEFAULT;
+            for (var setting : wanted.entrySet()) {
+                settings = with(settings, setting.getKey(), setting.getValue());
+            }
+            return new Performance(
+                    scenario,
+                    requireNonNullElse(seed, scenario.seed()),
+                    slots == null ? CatalogHead.DEFAULT_SLOTS : Integer.parseInt(slots),
+                    settings,
+                    trace ? line -> out.write(line + "\n") : null);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ParameterException(spec.commandLine(), file + ": " + e.getMessage());
+        }
+    }
+
+    private static Settings with(Settings settings, String key, String value) {
+        String setting = key + "=" + value;
+        if (setting.matches("lease=[0-9.]+s")) {
+            return settings.withLeaseMillis(Math.round(1000 * Double.parseDouble(value.replace("s", ""))));
+        } else if (setting.matches("budget=[0-9]+")) {
+            return settings.withBudget(Integer.parseInt(value));
+        } else if (setting.matches("rebalance=(on|off)")) {
+            return settings.withRebalance(value.equals("on"));
+        } else if (setting.matches("witness=(on|off)")) {
+            return settings.withWitness(value.equals("on"));
+        }
+        throw new IllegalArgumentException(
+                setting + " is no setting: try lease=8s, budget=3000, rebalance=off, witness=on or slots=16384");
+    }
+}

@@ -1,0 +1,49 @@
+package lamplighter.simulator.check;
+
+import static lamplighter.simulator.kernel.World.seconds;
+
+import lamplighter.protocol.membership.Beat;
+import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.kernel.MachineClock;
+import lamplighter.simulator.kernel.Timeline;
+import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A box whose beats keep succeeding is never declared dead (rules 5 and 6). Another machine's seal lands only on a beat
+ * that is truly older than the lease it stated; a seal is final; and only a sealed beat gives way to a new incarnation.
+ */
+final class BeatingBoxLives extends Checker {
+    BeatingBoxLives(Yard yard, Ledger ledger) {
+        super(yard, ledger);
+    }
+
+    @Override
+    public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
+        if (before == null || after == null || ledger.isDamaged()) {
+            return;
+        }
+        Life life = ledger.life(before.incarnation());
+        if (!after.incarnation().equals(before.incarnation())) {
+            if (!before.isSealed()) {
+                throw broken("%s replaced the beat of %s, which was not sealed".formatted(writer, life));
+            }
+        } else if (before.verdict() != null && after.verdict() == null) {
+            throw broken("%s beat again after it was %s"
+                    .formatted(life, before.state().text()));
+        } else if (life != null && after.isSealed() && !before.isSealed()) {
+            checkAge(writer, life);
+        }
+    }
+
+    private void checkAge(Uplink writer, Life life) {
+        Beat.Witnessed witness = life.lastBeat().witness();
+        long shortLease = witness == null ? Long.MAX_VALUE : witness.leaseMillis();
+        long lease = Math.min(life.lastBeat().leaseMillis(), shortLease) * Timeline.MILLISECOND;
+        long age = now() - life.lastBeatAt();
+        if (writer != life.agent().machine().uplink() && age < lease * (1 - MachineClock.MAX_DRIFT)) {
+            throw broken("%s sealed %s only %s s after a beat that stated a lease of %s s"
+                    .formatted(writer, life, seconds(age), seconds(lease)));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package lamplighter.simulator.check;
+
+import static lamplighter.simulator.fleet.ModelApps.countIn;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.routing.Decision;
+import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.store.Uplink;
+
+/**
+ * Data is fenced without clocks (rule 11), so this checker excuses no frozen machine. A commit lands only under the
+ * generation that made it, and never after a later one. One that was called saved is in the bucket, and one that was
+ * called fenced never gets there. State goes only when its app is deleted, and then before the name is served again.
+ */
+final class CommitsKept extends Checker {
+    private final Map<Long, Long> generationOfCommit = new HashMap<>();
+    private final Map<String, Long> newestLanded = new HashMap<>();
+    private final Map<String, Long> newestSaved = new HashMap<>();
+    private final Set<Long> landed = new HashSet<>();
+    private final Set<Long> fenced = new HashSet<>();
+    private final Set<String> doomed = new HashSet<>();
+    private long lastCountBeforeRecovery;
+
+    CommitsKept(Yard yard, Ledger ledger) {
+        super(yard, ledger);
+    }
+
+    static boolean sameStates(Binding one, Binding other) {
+        return one.states().size() == other.states().size()
+                && one.states().entrySet().stream()
+                        .allMatch(app ->
+                                Arrays.equals(app.getValue(), other.states().get(app.getKey())));
+    }
+
+    @Override
+    public void committing(Tenure tenure, long count) {
+        generationOfCommit.put(count, tenure.generation());
+    }
+
+    @Override
+    public void bindingWritten(Uplink writer, Binding before, Binding after) {
+        if (ledger.isDamaged()) {
+            return;
+        }
+        before.states().forEach((app, state) -> {
+            long kept = countIn(after.states().get(app));
+            if (kept == 0 && mayPurge(app, countIn(state), after)) {
+                newestSaved.remove(app);
+            } else if (kept < countIn(state)) {
+                throw broken("%s took %s back from commit %d to %d".formatted(writer, app, countIn(state), kept));
+            }
+        });
+        after.states().forEach((app, state) -> {
+            if (countIn(state) != countIn(before.states().get(app))) {
+                lands(app, countIn(state), before);
+            }
+        });
+    }
+
+    @Override
+    public void committed(Tenure tenure, String app, long count, Tenure.Commit outcome) {
+        if (ledger.isDamaged() || count <= lastCountBeforeRecovery) {
+            return;
+        }
+        if (outcome == Tenure.Commit.FENCED) {
+            fenced.add(count);
+            if (landed.contains(count)) {
+                throw broken("commit %d of %s was called fenced, but it had landed".formatted(count, app));
+            }
+        } else if (outcome == Tenure.Commit.SAVED) {
+            if (newestLanded.getOrDefault(app, 0L) < count) {
+                throw broken("commit %d of %s was called saved, but never reached the bucket".formatted(count, app));
+            }
+            if (isCurrent(tenure)) {
+                newestSaved.merge(app, count, Math::max);
+            }
+        }
+    }
+
+    @Override
+    public void woke(Agent agent, Tenure tenure, String app, long count) {
+        if (isCurrent(tenure) && !ledger.isDamaged() && count < newestSaved.getOrDefault(app, 0L)) {
+            throw broken("%s woke with commit %d, but %d was saved".formatted(app, count, newestSaved.get(app)));
+        }
+    }
+
+    @Override
+    public void admitted(Agent agent, Decision.Forward route) {
+        TrueCatalog.Deletion deletion = ledger.catalog().deletionOf(route.app());
+        Binding binding = ledger.binding(route.slot());
+        long count = binding == null ? 0 : countIn(binding.states().get(route.app()));
+        if (route.catalog() > deletion.version() && count > 0 && count < deletion.count() && !isExcused(agent)) {
+            throw broken(route.app() + " was deleted and added again, and inherits the old state");
+        }
+    }
+
+    @Override
+    public void recovering(boolean done) {
+        if (done) {
+            newestSaved.clear();
+            lastCountBeforeRecovery = yard.nextCount();
+        }
+    }
+
+    @Override
+    public void deleting(String app) {
+        doomed.add(app);
+    }
+
+    /** Only on an operator's word, and never by an old order that finds a new app of the same name. */
+    private boolean mayPurge(String app, long count, Binding after) {
+        TrueCatalog.Deletion last = ledger.catalog().deletionOf(app);
+        return doomed.contains(app) && (count < last.count() || after.purged().getOrDefault(app, 0L) > last.version());
+    }
+
+    private boolean isCurrent(Tenure tenure) {
+        Binding binding = ledger.binding(tenure.slot());
+        return binding != null && binding.generation() == tenure.generation();
+    }
+
+    private void lands(String app, long count, Binding before) {
+        landed.add(count);
+        newestLanded.merge(app, count, Math::max);
+        if (before.owner() == null || generationOfCommit.getOrDefault(count, 0L) != before.generation()) {
+            throw broken("commit %d of %s, made under generation %d, landed on generation %d of %s"
+                    .formatted(count, app, generationOfCommit.get(count), before.generation(), before.owner()));
+        }
+        if (fenced.contains(count)) {
+            throw broken("commit %d of %s landed after it was called fenced".formatted(count, app));
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package lamplighter.simulator.check;
+
+import java.util.HashMap;
+import java.util.Map;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.kernel.Timeline;
+import lamplighter.simulator.store.StoredObject;
+
+/**
+ * What went backwards is not trusted (rule 3). No box's epoch ever falls, and a box that knew a later roster than the
+ * damaged bucket holds soon serves nothing more, until {@code recover}.
+ */
+final class DamageStopsServing extends Checker {
+    private static final long TIME_TO_NOTICE = 15 * Timeline.SECOND;
+
+    private final Map<Agent, Long> epochs = new HashMap<>();
+    private final Map<Agent, Long> betrayedAt = new HashMap<>();
+
+    DamageStopsServing(Yard yard, Ledger ledger) {
+        super(yard, ledger);
+    }
+
+    @Override
+    public void damaged(String key) {
+        if (key.equals(RosterHead.KEY)) {
+            StoredObject stored = yard.store().shelf().peek(key);
+            long left = Json.decode(stored == null ? new byte[0] : stored.body(), RosterHead.class)
+                    .map(RosterHead::epoch)
+                    .orElse(0L);
+            epochs.forEach((agent, epoch) -> {
+                if (epoch > left) {
+                    betrayedAt.putIfAbsent(agent, now());
+                }
+            });
+        }
+    }
+
+    @Override
+    public void stepped(Agent agent) {
+        long epoch = agent.box().roster().epoch();
+        long before = epochs.getOrDefault(agent, 0L);
+        if (epoch < before) {
+            throw broken("%s went back from epoch %d to %d".formatted(agent.machine(), before, epoch));
+        } else if (epoch > before) {
+            epochs.put(agent, epoch);
+        }
+        Long since = betrayedAt.isEmpty() ? null : betrayedAt.get(agent);
+        if (since != null
+                && now() - Math.max(since, agent.machine().inTouchSince()) > TIME_TO_NOTICE
+                && !agent.wouldServe().isEmpty()) {
+            throw broken(agent.machine() + " still serves, long after the roster went backwards");
+        }
+    }
+
+    @Override
+    public void recovering(boolean done) {
+        betrayedAt.clear();
+    }
+}

@@ -1,0 +1,72 @@
+package lamplighter.simulator.check;
+
+import static lamplighter.simulator.kernel.Timeline.SECOND;
+import static lamplighter.simulator.kernel.World.seconds;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Yard;
+
+/**
+ * Every box that can reach the bucket knows of a death within 45 s of the last stored beat; or, where that is later,
+ * within 15 s of the bucket's return to it.
+ */
+final class DeathKnownIn45 extends Checker {
+    private static final Duration SWEEP = Duration.ofMillis(250);
+    private static final long DEADLINE = 45 * SECOND - SWEEP.toNanos();
+    private static final long AFTER_RETURN = 15 * SECOND - SWEEP.toNanos();
+
+    private record Admitted(Member member, Life life) {}
+
+    /** Everyone who was ever admitted, until no box can still believe in them. */
+    private final List<Admitted> admitted = new ArrayList<>();
+
+    private final Consumer<Violation> missed;
+
+    DeathKnownIn45(Yard yard, Ledger ledger, Consumer<Violation> missed) {
+        super(yard, ledger);
+        this.missed = missed;
+        yard.world().timeline().every(SWEEP, () -> admitted.removeIf(this::isKnownToAll));
+    }
+
+    @Override
+    public void rosterWritten(Roster before, Roster after) {
+        for (Member member : after.members()) {
+            Life life = member.admitted() > before.epoch() ? ledger.life(member.incarnation()) : null;
+            if (life != null) {
+                admitted.add(new Admitted(member, life));
+            }
+        }
+    }
+
+    private boolean isKnownToAll(Admitted silent) {
+        long silence = now() - silent.life.lastBeatAt();
+        if (silence < DEADLINE || now() - ledger.soundSince() < AFTER_RETURN) {
+            return false;
+        }
+        boolean believed = lists(ledger.roster(), silent.member);
+        for (BoxMachine box : yard.boxes()) {
+            if (box.process().isAlive() && lists(box.agent().box().roster(), silent.member)) {
+                believed = true;
+                long inTouch = now() - box.inTouchSince();
+                if (inTouch >= AFTER_RETURN) {
+                    missed.accept(
+                            broken("%s counts %s as alive %s s after its last beat, and %s s after reaching the bucket"
+                                    .formatted(box, silent.life, seconds(silence), seconds(inTouch))));
+                    return true;
+                }
+            }
+        }
+        return !believed;
+    }
+
+    private static boolean lists(Roster roster, Member member) {
+        Member listed = roster.member(member.number());
+        return listed != null && listed.incarnation().equals(member.incarnation());
+    }
+}

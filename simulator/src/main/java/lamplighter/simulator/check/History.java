@@ -1,0 +1,22 @@
+package lamplighter.simulator.check;
+
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
+
+/** Hears of each write that the bucket applied, decoded, before the {@link Ledger} takes it in. */
+public interface History {
+    /** With no {@code after}, the beat was deleted. */
+    default void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {}
+
+    default void bindingWritten(Uplink writer, Binding before, Binding after) {}
+
+    default void bindingDeleted(Uplink writer, Binding before) {}
+
+    default void rosterWritten(Roster before, Roster after) {}
+
+    /** An object was lost, corrupted or rolled back behind the protocol's back. */
+    default void damaged(String key) {}
+}

@@ -1,0 +1,71 @@
+package lamplighter.simulator.check;
+
+import lamplighter.protocol.membership.Beat;
+import lamplighter.simulator.fleet.Agent;
+
+/** What has truly become of one incarnation. Times are true time. */
+public final class Life {
+    private final Agent agent;
+    private final long bornAt;
+    private Beat lastBeat;
+    private long lastBeatAt;
+    private boolean sealed;
+    private boolean sealedByOthers;
+
+    Life(Agent agent, Beat first, long now) {
+        this.agent = agent;
+        this.bornAt = now;
+        this.lastBeat = first;
+        this.lastBeatAt = now;
+    }
+
+    public Agent agent() {
+        return agent;
+    }
+
+    public String incarnation() {
+        return lastBeat.incarnation();
+    }
+
+    /** The last that it wrote itself and that was stored. */
+    public Beat lastBeat() {
+        return lastBeat;
+    }
+
+    public long lastBeatAt() {
+        return lastBeatAt;
+    }
+
+    long bornAt() {
+        return bornAt;
+    }
+
+    public boolean isSealed() {
+        return sealed;
+    }
+
+    /** Sealed from another machine, which could only go by its lease. */
+    public boolean isSealedByOthers() {
+        return sealedByOthers;
+    }
+
+    /** Its clock has stood still, so it may misjudge its lease. Only the fencing of its commits is promised. */
+    boolean isDeceived() {
+        return agent.machine().clockStoodSince(bornAt);
+    }
+
+    void beat(Beat beat, long now) {
+        lastBeat = beat;
+        lastBeatAt = now;
+    }
+
+    void seal(boolean byOthers) {
+        sealed = true;
+        sealedByOthers = byOthers;
+    }
+
+    @Override
+    public String toString() {
+        return lastBeat.profile().box() + "/" + incarnation();
+    }
+}

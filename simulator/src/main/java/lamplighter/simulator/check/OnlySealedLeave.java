@@ -1,0 +1,71 @@
+package lamplighter.simulator.check;
+
+import java.util.HashSet;
+import java.util.Set;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whoever leaves the roster has stopped, and never returns (rule 8). It was sealed, unless its beat fell to a delete
+ * that landed late, which leaves nothing to seal.
+ */
+final class OnlySealedLeave extends Checker {
+    private final Set<String> left = new HashSet<>();
+    private final Set<String> beatless = new HashSet<>();
+
+    OnlySealedLeave(Yard yard, Ledger ledger) {
+        super(yard, ledger);
+    }
+
+    @Override
+    public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
+        if (before != null && after == null) {
+            beatless.add(before.incarnation());
+        }
+    }
+
+    @Override
+    public void rosterWritten(Roster before, Roster after) {
+        boolean afresh = after.floor() != before.floor();
+        for (Member member : before.members()) {
+            if (afresh || after.member(member.number()) == null) {
+                leaves(member, afresh);
+            }
+        }
+        for (Member member : after.members()) {
+            if (member.admitted() > before.epoch() && left.contains(member.incarnation()) && !ledger.isDamaged()) {
+                throw broken("%s/%s is back in the roster".formatted(member.box(), member.incarnation()));
+            }
+        }
+    }
+
+    @Override
+    public void stepped(Agent agent) {
+        String incarnation = agent.apps().incarnation();
+        if (left.contains(incarnation) && !ledger.isDamaged()) {
+            checkStopped(ledger.life(incarnation));
+        }
+    }
+
+    private void leaves(Member member, boolean afresh) {
+        Life life = ledger.life(member.incarnation());
+        left.add(member.incarnation());
+        if (!ledger.isDamaged() && life != null && !life.isSealed() && !beatless.contains(member.incarnation())) {
+            throw broken(life + " left the roster unsealed");
+        }
+        if (afresh || !ledger.isDamaged()) {
+            checkStopped(life);
+        }
+    }
+
+    private void checkStopped(@Nullable Life life) {
+        if (life != null && life.agent().isServingAs(life.incarnation()) && !life.isDeceived()) {
+            throw broken(life + " has left the roster, but would admit a request or is running an app");
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package lamplighter.simulator.check;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.Yard;
+
+/** Once the faults have healed, every hostname has an owner that would serve it, and is served through every edge. */
+public final class Recovers extends Checker {
+    private static final Duration ROUND = Duration.ofSeconds(2);
+
+    public Recovers(Yard yard, Ledger ledger) {
+        super(yard, ledger);
+    }
+
+    /** Runs the fleet until each hostname has been found well. */
+    public void within(Duration limit) {
+        long end = now() + limit.toNanos();
+        if (!yard.runUntil(() -> ledger.soundSince() <= now(), limit)) {
+            throw broken("recover has not succeeded");
+        }
+        Map<Row, String> complaints = new LinkedHashMap<>();
+        ledger.catalog().liveRows().forEach(row -> complaints.put(row, "no answer has come"));
+        while (!complaints.isEmpty()) {
+            if (now() >= end) {
+                var first = complaints.entrySet().iterator().next();
+                throw broken("%d hostnames are still dark, such as %s: %s; its binding is %s"
+                        .formatted(
+                                complaints.size(),
+                                first.getKey().hostname(),
+                                first.getValue(),
+                                ledger.binding(first.getKey().slot())));
+            }
+            complaints.keySet().removeIf(row -> !row.equals(ledger.catalog().row(row.hostname())));
+            for (Row row : complaints.keySet().toArray(Row[]::new)) {
+                probe(row, 0, complaints);
+            }
+            yard.runFor(ROUND);
+        }
+    }
+
+    private void probe(Row row, int edgeNumber, Map<Row, String> complaints) {
+        if (edgeNumber < yard.edges().size()) {
+            EdgeMachine edge = yard.edges().get(edgeNumber);
+            edge.request(row.hostname(), false, answer -> {
+                if (answer instanceof Answer.Served) {
+                    probe(row, edgeNumber + 1, complaints);
+                } else {
+                    complaints.replace(row, edge + " answers " + answer);
+                }
+            });
+            return;
+        }
+        Life owner = ledger.owner(row.slot());
+        if (owner != null && owner.agent().wouldServe().stream().anyMatch(tenure -> tenure.slot() == row.slot())) {
+            complaints.remove(row);
+        } else {
+            complaints.replace(row, "no box would serve it");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package lamplighter.simulator.check;
+
+import java.util.HashMap;
+import java.util.Map;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.routing.Decision;
+import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.store.Uplink;
+
+/**
+ * No request goes to the wrong box (rules 10, 12 and 13). An edge forwards only to an incarnation whose claim landed,
+ * and never to one whose lease others have found over. No app sees a request for a hostname that is now another's.
+ */
+final class RightBox extends Checker {
+    private record Claim(int slot, long generation) {}
+
+    private final Map<Claim, String> claims = new HashMap<>();
+
+    RightBox(Yard yard, Ledger ledger) {
+        super(yard, ledger);
+    }
+
+    @Override
+    public void bindingWritten(Uplink writer, Binding before, Binding after) {
+        if (after.owner() != null && after.generation() != before.generation()) {
+            claims.put(
+                    new Claim(after.slot(), after.generation()), after.owner().incarnation());
+        }
+    }
+
+    @Override
+    public void forwarded(EdgeMachine edge, Decision.Forward route) {
+        if (ledger.isDamaged()) {
+            return;
+        }
+        Life life = ledger.life(route.owner().incarnation());
+        if (life == null || !life.incarnation().equals(claims.get(new Claim(route.slot(), route.generation())))) {
+            throw broken("%s forwarded %s to %s, which never held slot %d at generation %d"
+                    .formatted(edge, route.hostname(), life, route.slot(), route.generation()));
+        }
+        if (life.isSealedByOthers() && !life.isDeceived() && !edge.clockStoodSince(life.bornAt())) {
+            throw broken("%s forwarded %s to %s, whose lease is over".formatted(edge, route.hostname(), life));
+        }
+    }
+
+    @Override
+    public void admitted(Agent agent, Decision.Forward route) {
+        Row row = ledger.catalog().row(route.hostname());
+        if (row != null && (!row.app().equals(route.app()) || row.slot() != route.slot()) && !isExcused(agent)) {
+            throw broken("%s gave a request for %s to %s, but the catalog has %s"
+                    .formatted(agent.machine(), route.hostname(), route.app(), row));
+        }
+    }
+}

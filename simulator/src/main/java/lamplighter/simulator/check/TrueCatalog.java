@@ -1,0 +1,81 @@
+package lamplighter.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.Page;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.simulator.fleet.Yard;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog as the bucket holds it at this instant. */
+public final class TrueCatalog {
+    /** @param count above every commit of the app that was deleted, and below any of a new one by that name */
+    record Deletion(long version, long count) {}
+
+    private final Yard yard;
+    private final Map<String, Row> rows = new HashMap<>();
+    private final Map<String, Deletion> deletions = new HashMap<>();
+    private long version;
+
+    TrueCatalog(Yard yard) {
+        this.yard = yard;
+    }
+
+    /** The hostname's live row; or, if it has none, the tombstone of its last. */
+    public @Nullable Row row(String hostname) {
+        return rows.get(hostname);
+    }
+
+    public List<Row> liveRows() {
+        return rows.values().stream().filter(Row::isLive).sorted(Row.BY_KEY).toList();
+    }
+
+    /** The last time that the app's deletion was completed. */
+    Deletion deletionOf(String app) {
+        return deletions.getOrDefault(app, new Deletion(Long.MAX_VALUE, Long.MAX_VALUE));
+    }
+
+    /** A recovery writes every row anew, and whatever the damage left of earlier deletions is unknown. */
+    void reread() {
+        rows.clear();
+        version = 0;
+        catchUp();
+        deletions.clear();
+    }
+
+    void catchUp() {
+        CatalogHead head =
+                Json.decode(bodyOf(CatalogHead.KEY), CatalogHead.class).orElseThrow();
+        if (head.since() > version) {
+            for (PageRef ref : head.pages()) {
+                if (ref.version() > version && ref.number() < PageRef.ofSlot(0)) {
+                    Page.decode(ref, bodyOf(ref.key())).rows().forEach(this::takeIn);
+                }
+            }
+        }
+        head.log().forEach(this::takeIn);
+        version = head.version();
+    }
+
+    private byte[] bodyOf(String key) {
+        return requireNonNull(yard.store().shelf().peek(key), () -> "the catalog lacks " + key)
+                .body();
+    }
+
+    private void takeIn(Row row) {
+        if (row.status() == Row.Status.DELETED && row.version() > version) {
+            deletions.put(row.app(), new Deletion(row.version(), yard.nextCount()));
+        }
+        Row known = rows.get(row.hostname());
+        boolean sameApp = known != null && row.app().equals(known.app());
+        if (known == null || (sameApp ? row.version() >= known.version() : row.isLive())) {
+            rows.put(row.hostname(), row);
+        }
+    }
+}

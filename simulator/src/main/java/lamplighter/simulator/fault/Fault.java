@@ -1,0 +1,14 @@
+package lamplighter.simulator.fault;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One kind of trouble. It picks its own victim, length and strength. */
+public sealed interface Fault permits BoxFault, EdgeFault, StoreFault, OperatorAct, Damage {
+    List<Fault> ALL = Stream.<Fault[]>of(
+                    BoxFault.values(), EdgeFault.values(), StoreFault.values(), OperatorAct.values(), Damage.values())
+            .flatMap(Stream::of)
+            .toList();
+
+    void strike(Storm storm);
+}

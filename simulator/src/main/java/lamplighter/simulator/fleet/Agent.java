@@ -1,0 +1,105 @@
+package lamplighter.simulator.fleet;
+
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.protocol.box.Box;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.membership.OwnSeal;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.simulator.kernel.VirtualProcess;
+
+/** One run of the agent on a box: the shipped {@link Box}, model apps, and a guard that seals with {@link OwnSeal}. */
+public final class Agent {
+    private final BoxMachine machine;
+    private final VirtualProcess process;
+    private final VirtualProcess guard;
+    private final Profile profile;
+    private final ModelApps apps;
+    private final Box box;
+    private final List<Runnable> sockets = new ArrayList<>();
+    private boolean terminating;
+
+    Agent(BoxMachine machine, Profile profile) {
+        this.machine = machine;
+        this.profile = profile;
+        this.process = machine.spawn(machine.name());
+        this.guard = machine.spawn(machine.name() + "/guard");
+        this.apps = new ModelApps(this, machine);
+        this.box = new Box(machine.contextOf(process), profile, apps);
+        process.afterEachTask(() -> machine.yard.observer().stepped(this));
+        process.execute(box::start);
+    }
+
+    public BoxMachine machine() {
+        return machine;
+    }
+
+    public VirtualProcess process() {
+        return process;
+    }
+
+    public Box box() {
+        return box;
+    }
+
+    public ModelApps apps() {
+        return apps;
+    }
+
+    /** The tenures for which its gate would admit a request at this instant. */
+    public List<Tenure> wouldServe() {
+        return process.isAlive() ? process.inspect(() -> box.gate().tenures()) : List.of();
+    }
+
+    public boolean isServingAs(String incarnation) {
+        return incarnation.equals(apps.incarnation())
+                && !(apps.running().isEmpty() && wouldServe().isEmpty());
+    }
+
+    Profile profile() {
+        return profile;
+    }
+
+    boolean isTerminating() {
+        return terminating;
+    }
+
+    /** The task runs when the agent's kernel resets its connections. */
+    void onReset(Runnable reset) {
+        sockets.add(reset);
+    }
+
+    void resetSockets() {
+        sockets.forEach(Runnable::run);
+        sockets.clear();
+    }
+
+    /** SIGTERM. */
+    void terminate(Runnable exited) {
+        if (!terminating) {
+            terminating = true;
+            process.execute(() -> box.drain(() -> {
+                exit();
+                exited.run();
+            }));
+        }
+    }
+
+    /** The process ends. The guard kills what is left of the apps, and then seals. */
+    void exit() {
+        if (!process.isAlive()) {
+            return;
+        }
+        process.kill();
+        resetSockets();
+        guard.after(machine.world.forkDice().seconds(0.005, 0.1), () -> {
+            apps.vanish();
+            String incarnation = apps.incarnation();
+            if (incarnation == null) {
+                guard.kill();
+            } else {
+                OwnSeal.seal(machine.contextOf(guard), machine.name(), incarnation, "its agent died", guard::kill);
+            }
+        });
+    }
+}

@@ -1,0 +1,108 @@
+package lamplighter.simulator.fleet;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.routing.Links;
+import lamplighter.protocol.routing.Router;
+import lamplighter.simulator.kernel.VirtualProcess;
+
+/** An edge: the shipped {@link Router}, and a model of the proxy around it. */
+public final class EdgeMachine extends Machine {
+    private final Set<Passage> passages = new LinkedHashSet<>();
+    private final Map<String, Set<Passage>> forwarded = new HashMap<>();
+    private final List<Runnable> sockets = new ArrayList<>();
+    private VirtualProcess process;
+    private Router router;
+    private int runs;
+
+    EdgeMachine(Yard yard, String name, String pool) {
+        super(yard, name, pool);
+        this.process = spawn(name);
+        this.router = newRouter();
+    }
+
+    @Override
+    public VirtualProcess process() {
+        return process;
+    }
+
+    /** A client's request. The answer may take until the edge abandons a silent box. */
+    public void request(String hostname, boolean write, Consumer<Answer> client) {
+        if (process.isAlive()) {
+            var passage = new Passage(this, hostname, write, client);
+            passages.add(passage);
+            process.execute(passage::route);
+        } else {
+            client.accept(new Answer.Failed("the edge is down"));
+        }
+    }
+
+    @Override
+    public void kill() {
+        super.kill();
+        resetSockets();
+    }
+
+    Router router() {
+        return router;
+    }
+
+    /** The requests that are with this box now. */
+    Set<Passage> forwardedTo(Member member) {
+        return forwarded.computeIfAbsent(member.incarnation(), _ -> new LinkedHashSet<>());
+    }
+
+    void forget(Passage passage) {
+        passages.remove(passage);
+    }
+
+    void onReset(Runnable reset) {
+        sockets.add(reset);
+    }
+
+    @Override
+    void launch() {
+        resetSockets();
+        process = spawn(name());
+        router = newRouter();
+    }
+
+    private void resetSockets() {
+        sockets.forEach(Runnable::run);
+        sockets.clear();
+        List.copyOf(passages).forEach(passage -> passage.end(new Answer.Failed("the edge went down")));
+    }
+
+    private Router newRouter() {
+        var profile = new EdgeProfile(name(), pool(), name() + "#" + ++runs);
+        Links links = (member, listener) -> new Connection(
+                        this, profile.key(), yard.agentWithKey(member.profile().key()), listener)
+                .edgeSide();
+        var started = new Router(contextOf(process), profile, links, new Router.Listener() {
+            @Override
+            public void abandon(Member member) {
+                closeConnectionsTo(member);
+            }
+
+            @Override
+            public void changed(int slot) {}
+
+            @Override
+            public void catalogChanged() {}
+        });
+        process.execute(started::start);
+        return started;
+    }
+
+    private void closeConnectionsTo(Member member) {
+        List.copyOf(forwardedTo(member))
+                .forEach(passage -> passage.end(new Answer.Failed("the edge abandoned " + member.box())));
+    }
+}

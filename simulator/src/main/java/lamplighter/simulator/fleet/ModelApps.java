@@ -1,0 +1,213 @@
+package lamplighter.simulator.fleet;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import lamplighter.protocol.membership.Lease;
+import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The apps of one agent, and the guard's hold over them. Each app is a counter that wakes on a request, commits, and
+ * sleeps when idle. Every commit of a run has a higher count than any before it, so a count names its commit.
+ *
+ * <p>The guard is as slow as it is allowed to be: it freezes the apps only at the end of the stop margin. Apps run
+ * beside the agent, so they go on while it alone is paused or dead.
+ */
+public final class ModelApps implements Apps {
+    private static final long IDLE_TIMEOUT = 20 * Timeline.SECOND;
+
+    /** The apps that are awake under one tenure. */
+    private static final class Awake {
+        final Map<String, Long> lastUsed = new LinkedHashMap<>();
+        final List<Runnable> whenIdle = new ArrayList<>();
+        int requests;
+    }
+
+    private final Agent agent;
+    private final BoxMachine machine;
+    private final Timeline timeline;
+    private final Dice dice;
+    private final Map<Tenure, Awake> awake = new LinkedHashMap<>();
+    private @Nullable String incarnation;
+    private LocalTick frozenFrom = LocalTick.LONG_AGO;
+    private boolean frozen;
+
+    ModelApps(Agent agent, BoxMachine machine) {
+        this.agent = agent;
+        this.machine = machine;
+        this.timeline = machine.world.timeline();
+        this.dice = machine.world.forkDice();
+    }
+
+    /** Zero before the first commit. */
+    public static long countIn(byte @Nullable [] state) {
+        return state == null ? 0 : ByteBuffer.wrap(state).getLong();
+    }
+
+    /** The incarnation that the guard last heard of. */
+    public @Nullable String incarnation() {
+        return incarnation;
+    }
+
+    /** The tenures under which some app is executing at this instant. */
+    public List<Tenure> running() {
+        return mayRun() ? List.copyOf(awake.keySet()) : List.of();
+    }
+
+    @Override
+    public void leaseExtended(String newIncarnation, LocalTick until) {
+        if (agent.process().reach("guard")) {
+            incarnation = newIncarnation;
+            frozenFrom = until.plus(Lease.STOP_MARGIN);
+        }
+    }
+
+    @Override
+    public void freeze() {
+        frozen |= agent.process().reach("freeze");
+    }
+
+    @Override
+    public void thaw() {
+        frozen &= !agent.process().reach("thaw");
+    }
+
+    @Override
+    public void retire(Tenure tenure, Runnable done) {
+        Awake apps = awake.get(tenure);
+        if (apps == null) {
+            agent.process().execute(done);
+            return;
+        }
+        apps.whenIdle.add(() -> {
+            if (areReal() && dice.nextBoolean() && !apps.lastUsed.isEmpty()) {
+                commit(tenure, apps.lastUsed.keySet().iterator().next(), _ -> kill(tenure, done));
+            } else {
+                kill(tenure, done);
+            }
+        });
+        runIfIdle(apps);
+    }
+
+    @Override
+    public void kill(Tenure tenure, Runnable done) {
+        stopSoon(() -> awake.remove(tenure), done);
+    }
+
+    @Override
+    public void killAll(Runnable done) {
+        stopSoon(awake::clear, done);
+    }
+
+    @Override
+    public boolean isBusy(int slot) {
+        for (Tenure tenure : awake.keySet()) {
+            if (tenure.slot() == slot) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Handles an admitted request on the agent's thread, and says whether the app answered it well. */
+    void serve(Tenure tenure, String app, boolean write, Consumer<Boolean> answer) {
+        Awake apps = awake.computeIfAbsent(tenure, _ -> new Awake());
+        if (apps.lastUsed.put(app, timeline.now()) == null) {
+            machine.yard.observer().woke(agent, tenure, app, countIn(tenure.state(app)));
+            live(tenure, apps, app);
+        }
+        apps.requests++;
+        Consumer<Boolean> finish = success -> {
+            answer.accept(success);
+            apps.requests--;
+            runIfIdle(apps);
+        };
+        Runnable work = write
+                ? () -> commit(tenure, app, outcome -> finish.accept(outcome == Tenure.Commit.SAVED))
+                : () -> finish.accept(true);
+        if (areReal()) {
+            agent.process().after(dice.seconds(0.001, 0.5), work);
+        } else {
+            work.run();
+        }
+    }
+
+    /** The whole machine has woken, and the apps get an instant before the guard does: each tries to commit. */
+    void lurch() {
+        awake.forEach((tenure, apps) -> apps.lastUsed.keySet().forEach(app -> commitUnasked(tenure, app)));
+    }
+
+    /** By the guard, or by a loss of power. */
+    void vanish() {
+        awake.clear();
+    }
+
+    private void live(Tenure tenure, Awake apps, String app) {
+        timeline.after(dice.seconds(areReal() ? 2 : 10, 20), () -> {
+            if (awake.get(tenure) != apps) {
+                return;
+            }
+            if (apps.requests == 0 && timeline.now() - apps.lastUsed.getOrDefault(app, 0L) > IDLE_TIMEOUT) {
+                apps.lastUsed.remove(app);
+                if (apps.lastUsed.isEmpty()) {
+                    awake.remove(tenure);
+                }
+                return;
+            }
+            if (mayRun() && dice.chance(0.2)) {
+                commitUnasked(tenure, app);
+            }
+            live(tenure, apps, app);
+        });
+    }
+
+    private void commitUnasked(Tenure tenure, String app) {
+        if (areReal()) {
+            agent.process().execute(() -> commit(tenure, app, _ -> {}));
+        }
+    }
+
+    private void commit(Tenure tenure, String app, Consumer<Tenure.Commit> then) {
+        long count = machine.yard.nextCount();
+        machine.yard.observer().committing(tenure, count);
+        tenure.commit(app, ByteBuffer.allocate(Long.BYTES).putLong(count).array(), outcome -> {
+            if (agent.process().isAlive()) {
+                machine.world.counters().add(outcome);
+                machine.yard.observer().committed(tenure, app, count, outcome);
+                then.accept(outcome);
+            }
+        });
+    }
+
+    private void stopSoon(Runnable stop, Runnable done) {
+        if (agent.process().reach("stop")) {
+            agent.process().after(areReal() ? dice.seconds(0.001, 1) : Duration.ZERO, () -> {
+                stop.run();
+                done.run();
+            });
+        }
+    }
+
+    private static void runIfIdle(Awake apps) {
+        while (apps.requests == 0 && !apps.whenIdle.isEmpty()) {
+            apps.whenIdle.removeFirst().run();
+        }
+    }
+
+    private boolean mayRun() {
+        return !frozen && !machine.isPaused() && machine.clock().now().isBefore(frozenFrom);
+    }
+
+    private boolean areReal() {
+        return machine.yard.blueprint().realApps();
+    }
+}

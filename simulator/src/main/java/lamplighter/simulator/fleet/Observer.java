@@ -1,0 +1,28 @@
+package lamplighter.simulator.fleet;
+
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.routing.Decision;
+
+/** Sees what the fleet does, beyond its writes to the bucket. */
+public interface Observer {
+    /** The agent has finished a task, which may have changed what it serves. */
+    default void stepped(Agent agent) {}
+
+    default void forwarded(EdgeMachine edge, Decision.Forward route) {}
+
+    /** The box's gate let the request through to the app. */
+    default void admitted(Agent agent, Decision.Forward route) {}
+
+    /** A copy of the app has started, and found this count in its state. */
+    default void woke(Agent agent, Tenure tenure, String app, long count) {}
+
+    default void committing(Tenure tenure, long count) {}
+
+    default void committed(Tenure tenure, String app, long count, Tenure.Commit outcome) {}
+
+    /** The operator has asked for the app to be deleted. */
+    default void deleting(String app) {}
+
+    /** The operator's {@code recover} has begun, or, if {@code done}, has succeeded. */
+    default void recovering(boolean done) {}
+}

@@ -1,0 +1,129 @@
+package lamplighter.simulator.fleet;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.ClusterSettings;
+import lamplighter.protocol.operator.Draining;
+import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.operator.Init;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Recovery;
+
+/** The person at the command line. Each command is the shipped action, in a process of its own. */
+public final class Operator {
+    private static final Duration DRAIN_LIMIT = Duration.ofSeconds(60);
+    private static final Duration BEFORE_TRYING_AGAIN = Duration.ofSeconds(2);
+
+    private final Yard yard;
+    private int commands;
+    private int recoveriesWanted;
+    private boolean recovering;
+
+    Operator(Yard yard) {
+        this.yard = yard;
+    }
+
+    public Command add(List<Assignment> assignments, boolean replace) {
+        String what = assignments.size() > 3 ? assignments.size() + " hostnames" : assignments.toString();
+        return changeHosts(
+                "hosts add " + what + (replace ? " --replace" : ""),
+                hosts -> hosts.add(assignments, replace, Progress.NONE));
+    }
+
+    public Command remove(List<String> hostnames) {
+        return changeHosts("hosts remove " + hostnames, hosts -> hosts.remove(hostnames, Progress.NONE));
+    }
+
+    public Command deleteApp(String app) {
+        yard.observer().deleting(app);
+        return changeHosts("apps delete " + app, hosts -> hosts.deleteApp(app));
+    }
+
+    public Command set(String setting, UnaryOperator<Settings> change) {
+        return run("cluster set " + setting, context -> ClusterSettings.set(context, change));
+    }
+
+    public Command drain(String box) {
+        return run("drain " + box, context -> Draining.drain(context, box, DRAIN_LIMIT, Progress.NONE));
+    }
+
+    public Command evict(String box) {
+        return run("evict " + box, context -> Draining.evict(context, box, DRAIN_LIMIT, Progress.NONE));
+    }
+
+    public Command undrain(String box) {
+        return run("undrain " + box, context -> Draining.undrain(context, box));
+    }
+
+    /**
+     * Runs {@code recover} until one that began after this call has succeeded.
+     *
+     * @param meddle is given each run, to do it harm
+     */
+    public void recover(Consumer<Command> meddle) {
+        recoveriesWanted++;
+        if (!recovering) {
+            recovering = true;
+            yard.observer().recovering(false);
+            recoverAgain(meddle);
+        }
+    }
+
+    /** Damage has struck, so a recovery that is under way will not be enough. */
+    public void noteDamage() {
+        recoveriesWanted++;
+    }
+
+    public boolean isRecovering() {
+        return recovering;
+    }
+
+    Command init(int slots) {
+        return run("init --slots " + slots, context -> Init.run(context, slots));
+    }
+
+    /** Repeats the command until it succeeds. */
+    void insist(Supplier<Command> command) {
+        for (int tries = 0; tries < 10; tries++) {
+            Command running = command.get();
+            yard.runUntil(running::isOver, Duration.ofHours(1));
+            if (running.succeeded()) {
+                return;
+            }
+        }
+        throw new IllegalStateException("an operator's command failed ten times on a bucket without faults");
+    }
+
+    private void recoverAgain(Consumer<Command> meddle) {
+        int covered = recoveriesWanted;
+        Command command = run("recover", context -> Recovery.run(context, Progress.NONE));
+        meddle.accept(command);
+        command.then(succeeded -> {
+            if (succeeded && covered == recoveriesWanted) {
+                recovering = false;
+                yard.observer().recovering(true);
+            } else {
+                yard.world().timeline().after(BEFORE_TRYING_AGAIN, () -> recoverAgain(_ -> {}));
+            }
+        });
+    }
+
+    private Command changeHosts(String line, Function<HostChanges, CompletableFuture<?>> change) {
+        return run(line, context -> {
+            var hosts = new HostChanges(context);
+            return change.apply(hosts).thenCompose(_ -> hosts.tidied());
+        });
+    }
+
+    private Command run(String line, Function<Context, CompletableFuture<?>> action) {
+        return new Command(yard, "operator-" + ++commands, line, action);
+    }
+}

@@ -1,0 +1,89 @@
+package lamplighter.simulator.fleet;
+
+import java.util.Arrays;
+import java.util.List;
+import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.Timeline;
+import lamplighter.simulator.kernel.World;
+
+/** Clients. They ask for hostnames by a Zipf law, through any edge that is up, whether or not answers come. */
+public final class Traffic {
+    /** How requests ended. */
+    public enum Outcome {
+        REQUEST_SERVED,
+        REQUEST_REFUSED,
+        REQUEST_FAILED
+    }
+
+    /** Hears each answer. */
+    @FunctionalInterface
+    public interface Listener {
+        void answered(boolean write, long sentAt, Answer answer);
+    }
+
+    private final Yard yard;
+    private final World world;
+    private final Dice dice;
+    private final double[] cumulative;
+    private final double rps;
+    private final double writeShare;
+    private final Listener listener;
+    private int hottest;
+    private boolean stopped;
+
+    public Traffic(Yard yard, int hostnames, double rps, double zipf, double writeShare, Listener listener) {
+        this.yard = yard;
+        this.world = yard.world();
+        this.dice = world.forkDice();
+        this.rps = rps;
+        this.writeShare = writeShare;
+        this.listener = listener;
+        this.cumulative = new double[hostnames];
+        Arrays.setAll(cumulative, rank -> (rank == 0 ? 0 : cumulative[rank - 1]) + Math.pow(rank + 1, -zipf));
+        if (rps > 0 && !yard.edges().isEmpty()) {
+            sendNext();
+        }
+    }
+
+    /** The hostname that is this far from being the busiest. */
+    public String ranked(int rank) {
+        return Yard.hostname((hottest + rank) % cumulative.length);
+    }
+
+    public void shiftHotSet() {
+        hottest = dice.nextInt(cumulative.length);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    private void sendNext() {
+        if (stopped) {
+            return;
+        }
+        world.timeline().at(world.now() + (long) (dice.nextExponential() / rps * Timeline.SECOND), this::sendNext);
+        List<EdgeMachine> edges = yard.edges();
+        EdgeMachine edge = dice.oneOf(edges);
+        if (edge.process().isAlive()) {
+            int found = Arrays.binarySearch(cumulative, dice.nextDouble(cumulative[cumulative.length - 1]));
+            send(edge, ranked(found < 0 ? -found - 1 : found));
+        }
+    }
+
+    private void send(EdgeMachine edge, String hostname) {
+        long sentAt = world.now();
+        boolean write = dice.chance(writeShare);
+        edge.request(hostname, write, answer -> {
+            switch (answer) {
+                case Answer.Served _ -> world.counters().add(Outcome.REQUEST_SERVED);
+                case Answer.Failed _ -> world.counters().add(Outcome.REQUEST_FAILED);
+                case Answer.Refused(var refusal) -> {
+                    world.counters().add(Outcome.REQUEST_REFUSED);
+                    world.counters().add(refusal);
+                }
+            }
+            listener.answered(write, sentAt, answer);
+        });
+    }
+}

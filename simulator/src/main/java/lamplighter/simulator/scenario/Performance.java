@@ -1,0 +1,100 @@
+package lamplighter.simulator.scenario;
+
+import static lamplighter.simulator.kernel.World.seconds;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.time.Spans;
+import lamplighter.simulator.check.Checker;
+import lamplighter.simulator.check.Ledger;
+import lamplighter.simulator.fleet.Blueprint;
+import lamplighter.simulator.fleet.Traffic;
+import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.kernel.World;
+import lamplighter.simulator.store.Oddity;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a scenario on virtual time: a model of its timing, in which computing costs nothing. */
+public final class Performance {
+    /** @param violation the first broken promise, if any; the run goes on, for its figures */
+    public record Report(
+            Map<String, String> figures, @Nullable String violation) {}
+
+    private static final double REFERENCE_PUT_MILLIS = 50;
+    private static final Duration LONGEST_START = Duration.ofMinutes(30);
+    private static final Duration EDGES_SETTLE = Duration.ofSeconds(2);
+
+    private final Scenario scenario;
+    private final World world;
+    private final Yard yard;
+    private final Ledger ledger;
+    private final Map<String, String> report = new LinkedHashMap<>();
+    private @Nullable String violation;
+
+    public Performance(Scenario scenario, long seed, int slots, Settings settings, @Nullable Consumer<String> trace) {
+        this.scenario = scenario;
+        this.world = new World(seed, trace);
+        var pools = scenario.pools().entrySet().stream()
+                .map(pool -> new Blueprint.Pool(pool.getKey(), pool.getValue()))
+                .toList();
+        this.yard = new Yard(
+                world,
+                new Blueprint(
+                        pools,
+                        scenario.edges(),
+                        scenario.hostnames(),
+                        slots,
+                        settings,
+                        EnumSet.noneOf(Oddity.class),
+                        scenario.store().maxRps(),
+                        scenario.store().latencyP50Ms() / REFERENCE_PUT_MILLIS,
+                        false));
+        this.ledger = Checker.installAll(
+                yard,
+                broken -> violation = violation != null
+                        ? violation
+                        : "at %s s, %s".formatted(seconds(world.now()), broken.complaint()));
+    }
+
+    public Report run() {
+        yard.open();
+        long poweredOn = world.now();
+        report.put("import", seconds(poweredOn) + " s, into " + ledger.roster().slots() + " slots");
+        int[] bound = {0};
+        yard.runUntil(
+                () -> {
+                    while (bound[0] < ledger.roster().slots() && ledger.owner(bound[0]) != null) {
+                        bound[0]++;
+                    }
+                    return bound[0] == ledger.roster().slots();
+                },
+                LONGEST_START);
+        report.put("cold start", seconds(world.now() - poweredOn) + " s to everything bound");
+        yard.runFor(EDGES_SETTLE);
+        world.trace("SCENARIO", () -> "time starts");
+        perform();
+        return new Report(report, violation);
+    }
+
+    private void perform() {
+        var figures = new Figures(yard, ledger);
+        var darkness = new Darkness(yard, ledger);
+        Scenario.Traffic load = scenario.traffic();
+        var traffic =
+                new Traffic(yard, scenario.hostnames(), load.rps(), load.zipf(), load.writeShare(), figures::answered);
+        if (load.hotSetShiftsEveryS() != null) {
+            world.timeline().every(Spans.ofSeconds(load.hotSetShiftsEveryS()), traffic::shiftHotSet);
+        }
+        var stagehand = new Stagehand(yard, ledger, traffic, darkness);
+        scenario.events()
+                .forEach(event -> world.timeline().after(Spans.ofSeconds(event.atS()), () -> stagehand.perform(event)));
+        yard.runFor(Spans.ofSeconds(scenario.durationS()));
+        report.put("dark time", darkness.dark().toString());
+        report.put("until rebound", darkness.rebound().toString());
+        figures.addTo(report);
+    }
+}

@@ -1,0 +1,208 @@
+package lamplighter.simulator.store;
+
+import static lamplighter.simulator.kernel.Timeline.SECOND;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.VirtualProcess;
+import lamplighter.simulator.kernel.World;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's S3 client. A request travels to the store, is admitted, is decided at some point of its latency, and
+ * its answer travels back. A request that has left goes on whatever becomes of its sender.
+ */
+final class VirtualBucket implements Bucket {
+    private static final long TIMEOUT = 10 * SECOND;
+    private static final int BYTES_PER_LIST_ENTRY = 215;
+    private static final Failure TIMED_OUT = new Failure(Failure.Kind.UNAVAILABLE, "no reply within 10 s");
+    private static final Failure NO_CONNECTION = new Failure(Failure.Kind.UNAVAILABLE, "connection refused");
+    private static final Failure RESET = new Failure(Failure.Kind.UNAVAILABLE, "connection reset");
+    private static final Failure INTERNAL_ERROR = new Failure(Failure.Kind.UNAVAILABLE, "500 InternalError");
+    private static final Failure CONFLICT = new Failure(Failure.Kind.UNAVAILABLE, "409 ConditionalRequestConflict");
+    private static final Failure SLOW_DOWN = new Failure(Failure.Kind.THROTTLED, "503 SlowDown");
+
+    private final World world;
+    private final VirtualStore store;
+    private final VirtualProcess process;
+    private final Uplink uplink;
+    private final Dice dice;
+
+    VirtualBucket(World world, VirtualStore store, VirtualProcess process, Uplink uplink) {
+        this.world = world;
+        this.store = store;
+        this.process = process;
+        this.uplink = uplink;
+        this.dice = world.forkDice();
+    }
+
+    @Override
+    public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        new Exchange<>(Call.GET, "get " + key, () -> store.shelf().get(key, known), reply, reply::accept).send();
+    }
+
+    @Override
+    public void put(Write write, Consumer<PutResult> reply) {
+        world.counters().add(Load.BYTES_WRITTEN, write.body().length);
+        new Exchange<>(Call.PUT, "put " + write.key(), () -> store.shelf().put(uplink, write), reply, reply::accept)
+                .send();
+    }
+
+    @Override
+    public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+        Supplier<ListResult> page = () -> store.shelf().list(prefix, continuation);
+        new Exchange<>(Call.LIST, "list " + prefix, page, reply, reply::accept).send();
+    }
+
+    @Override
+    public void delete(String key, Consumer<DeleteResult> reply) {
+        new Exchange<>(Call.DELETE, "delete " + key, () -> store.shelf().delete(uplink, key), reply, reply::accept)
+                .send();
+    }
+
+    private final class Exchange<R> {
+        private final Call call;
+        private final String point;
+        private final Supplier<R> decision;
+        private final Consumer<R> reply;
+        private final Consumer<Failure> failure;
+        private long deadline;
+        private long replyHeldFor;
+        private boolean answered;
+
+        Exchange(Call call, String point, Supplier<R> decision, Consumer<R> reply, Consumer<Failure> failure) {
+            this.call = call;
+            this.point = point;
+            this.decision = decision;
+            this.reply = reply;
+            this.failure = failure;
+        }
+
+        void send() {
+            if (!process.reach(point)) {
+                return;
+            }
+            deadline = world.now() + TIMEOUT;
+            long travel = uplink.oneWay();
+            Uplink.Holdup holdup = uplink.holdupOf(point);
+            if (holdup != null) {
+                travel += holdup.request().toNanos();
+                replyHeldFor = holdup.reply().toNanos();
+            }
+            if (uplink.isCut()) {
+                timeOut();
+            } else {
+                proceedAfter(travel, this::arrive);
+            }
+        }
+
+        private void arrive() {
+            if (store.isAway()) {
+                if (store.isAwaySilently()) {
+                    timeOut();
+                } else {
+                    fail(0, NO_CONNECTION);
+                }
+                return;
+            }
+            world.counters().add(Load.REQUESTS);
+            world.counters().add(call);
+            if (!store.admitsOneMore()) {
+                world.counters().add(Load.THROTTLED);
+                fail(store.refusalLatency(), SLOW_DOWN);
+                return;
+            }
+            long latency = store.drawLatency(call);
+            Mishap mishap = store.drawMishap(call);
+            if (mishap == null) {
+                decideWithin(latency);
+            } else {
+                suffer(mishap, latency);
+            }
+        }
+
+        private void suffer(Mishap mishap, long latency) {
+            world.counters().add(mishap);
+            world.trace("bucket", () -> mishap + ": " + process.name() + "'s " + point);
+            switch (mishap) {
+                case STALL -> decideWithin(latency + dice.nextLong(2 * SECOND, 30 * SECOND));
+                case ERROR_BEFORE -> fail(latency, INTERNAL_ERROR);
+                case CONFLICT -> fail(latency, CONFLICT);
+                case REQUEST_LOST -> timeOut();
+                case ERROR_AFTER -> {
+                    fail(latency, INTERNAL_ERROR);
+                    decideWithin(latency);
+                }
+                case REPLY_LOST -> {
+                    timeOut();
+                    decideWithin(latency);
+                }
+                case LANDS_LATE -> {
+                    fail(latency, RESET);
+                    proceedAfter(dice.seconds(0.2, 240).toNanos(), () -> decideWithin(latency));
+                }
+            }
+        }
+
+        private void decideWithin(long latency) {
+            long before = dice.nextLong(latency + 1);
+            proceedAfter(before, () -> {
+                if (store.isAway()) {
+                    timeOut();
+                    return;
+                }
+                R result = decision.get();
+                world.counters().add(Load.BYTES_READ, sizeOf(result));
+                answerAfter(latency - before, () -> reply.accept(result));
+            });
+        }
+
+        private void proceedAfter(long delay, Runnable next) {
+            if (world.now() + delay > deadline) {
+                timeOut();
+            }
+            world.timeline().at(world.now() + delay, next);
+        }
+
+        private void fail(long delay, Failure why) {
+            answerAfter(delay, () -> failure.accept(why));
+        }
+
+        private void answerAfter(long delay, Runnable answer) {
+            long arrival = world.now() + delay + uplink.oneWay() + replyHeldFor;
+            if (uplink.isCut() || arrival > deadline) {
+                timeOut();
+            } else {
+                answerAt(arrival, answer);
+            }
+        }
+
+        private void timeOut() {
+            answerAt(deadline, () -> failure.accept(TIMED_OUT));
+        }
+
+        private void answerAt(long time, Runnable answer) {
+            if (!answered) {
+                answered = true;
+                process.deliverAt(time, answer);
+            }
+        }
+    }
+
+    private static long sizeOf(Object result) {
+        return switch (result) {
+            case GetResult.Found found -> found.body().length;
+            case ListResult.Page page -> (long) page.entries().size() * BYTES_PER_LIST_ENTRY;
+            default -> 0;
+        };
+    }
+}

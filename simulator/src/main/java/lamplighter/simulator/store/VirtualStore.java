@@ -1,0 +1,149 @@
+package lamplighter.simulator.store;
+
+import static lamplighter.simulator.kernel.Timeline.MILLISECOND;
+import static lamplighter.simulator.kernel.Timeline.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.VirtualProcess;
+import lamplighter.simulator.kernel.World;
+import org.jspecify.annotations.Nullable;
+
+/** The store around the {@link Shelf}: its latency, throttle, outages and mishaps. It starts in the reference profile. */
+public final class VirtualStore {
+    public static final int REFERENCE_RPS = 3000;
+
+    // A bucket that is worse than any of these counts as away, and the deadlines wait for its return.
+    static final Duration BEARABLE_DELAY = Duration.ofMillis(500);
+    private static final double BEARABLE_MISHAPS = 0.1;
+    private static final int BEARABLE_CAPACITY_DIVISOR = 3;
+
+    private static final List<Mishap> MISHAPS = List.of(Mishap.values());
+
+    private final World world;
+    private final Dice dice;
+    private final Shelf shelf;
+    private final double[] shares =
+            MISHAPS.stream().mapToDouble(Mishap::referenceShare).toArray();
+    private final List<Integer> throttles = new ArrayList<>();
+    private final double latencyScale;
+    private int maxRps;
+    private double tokens;
+    private long filledAt;
+    private long extraLatency;
+    private long awayUntil;
+    private long uselessUntil;
+    private boolean awaySilently;
+
+    /** @param latencyScale 1 for the reference profile */
+    public VirtualStore(World world, Set<Oddity> oddities, int maxRps, double latencyScale) {
+        this.world = world;
+        this.dice = world.forkDice();
+        this.shelf = new Shelf(world, oddities);
+        this.latencyScale = latencyScale;
+        this.maxRps = maxRps;
+        this.tokens = burst();
+        throttles.add(maxRps);
+    }
+
+    public Shelf shelf() {
+        return shelf;
+    }
+
+    public Bucket connect(VirtualProcess process, Uplink uplink) {
+        return new VirtualBucket(world, this, process, uplink);
+    }
+
+    /** @param silently whether requests vanish, or have their connections refused */
+    public void goAway(Duration length, boolean silently) {
+        awayUntil = Math.max(awayUntil, world.now() + length.toNanos());
+        awaySilently = silently;
+        uselessFor(length);
+    }
+
+    /** When the last outage, or a spell as bad as one, ended or will end. */
+    public long backSince() {
+        return uselessUntil;
+    }
+
+    public void throttle(int rps, Duration length) {
+        if (rps < throttles.getFirst() / BEARABLE_CAPACITY_DIVISOR) {
+            uselessFor(length);
+        }
+        throttles.add(rps);
+        maxRps = Collections.min(throttles);
+        world.timeline().after(length, () -> {
+            throttles.remove(/* index */ throttles.lastIndexOf(rps));
+            maxRps = Collections.min(throttles);
+        });
+    }
+
+    public void slow(Duration extra, Duration length) {
+        extraLatency += extra.toNanos();
+        if (extraLatency > BEARABLE_DELAY.toNanos()) {
+            uselessFor(length);
+        }
+        world.timeline().after(length, () -> extraLatency -= extra.toNanos());
+    }
+
+    /** The mishap befalls this much more of all requests, for a time. */
+    public void suffer(Mishap mishap, double share, Duration length) {
+        shares[MISHAPS.indexOf(mishap)] += share;
+        if (Arrays.stream(shares).sum() > BEARABLE_MISHAPS) {
+            uselessFor(length);
+        }
+        world.timeline().after(length, () -> shares[MISHAPS.indexOf(mishap)] -= share);
+    }
+
+    boolean isAway() {
+        return world.now() < awayUntil;
+    }
+
+    boolean isAwaySilently() {
+        return awaySilently;
+    }
+
+    boolean admitsOneMore() {
+        tokens = Math.min(burst(), tokens + (double) (world.now() - filledAt) / SECOND * maxRps);
+        filledAt = world.now();
+        if (tokens < 1) {
+            return false;
+        }
+        tokens--;
+        return true;
+    }
+
+    long drawLatency(Call call) {
+        return (long) (call.drawLatency(dice) * latencyScale) + extraLatency;
+    }
+
+    long refusalLatency() {
+        return 10 * MILLISECOND + extraLatency;
+    }
+
+    @Nullable
+    Mishap drawMishap(Call call) {
+        double draw = dice.nextDouble();
+        for (int i = 0; i < shares.length; i++) {
+            draw -= shares[i];
+            if (draw < 0) {
+                return MISHAPS.get(i) == Mishap.CONFLICT && call != Call.PUT ? null : MISHAPS.get(i);
+            }
+        }
+        return null;
+    }
+
+    private void uselessFor(Duration length) {
+        uselessUntil = Math.max(uselessUntil, world.now() + length.toNanos());
+    }
+
+    private double burst() {
+        return Math.max(2, maxRps / 10.0);
+    }
+}
