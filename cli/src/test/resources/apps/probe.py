@@ -26,12 +26,13 @@ WEBSOCKET_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
 
 
 def record(log: str, who: str, role: str) -> None:
-    """Appends one line; ends the process once the test has removed its folder."""
+    """Appends one line; ends the process once the test has removed the file."""
     try:
-        with open(log, "a", encoding="utf-8") as file:
-            file.write(f"{who} {role} {os.getpid()} {time.monotonic_ns()}\n")
+        file = os.open(log, os.O_WRONLY | os.O_APPEND)
     except FileNotFoundError:
         os._exit(1)
+    os.write(file, f"{who} {role} {os.getpid()} {time.monotonic_ns()}\n".encode())
+    os.close(file)
 
 
 def tick(log: str, who: str, role: str) -> None:

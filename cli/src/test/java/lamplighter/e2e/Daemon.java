@@ -115,7 +115,7 @@ public record Daemon(String name, Process process, String listen, String admin, 
         signal(signal, List.of(process.toHandle()));
     }
 
-    private static void signal(String signal, List<ProcessHandle> processes) {
+    public static void signal(String signal, List<ProcessHandle> processes) {
         String pids =
                 processes.stream().map(handle -> Long.toString(handle.pid())).collect(Collectors.joining(" "));
         try {

@@ -1,0 +1,293 @@
+package lamplighter.e2e.apps;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Each test wakes a real app, which has a child that daemonizes, and then does something to its box. The app's own
+ * record must show that it never ran in two places at once.
+ */
+@Timeout(300)
+class GuardIT {
+    private static final Map<String, Daemon> BOXES = new HashMap<>();
+
+    private static Path dir;
+    private static Cluster cluster;
+    private static Probe probe;
+    private static Daemon edge;
+    private static int boxesMade;
+
+    /** An app as the test found it. */
+    private record Scene(String app, Daemon box, long generation, List<Long> pids, JsonNode environment) {
+        ProcessHandle guard() {
+            return box.process()
+                    .children()
+                    .filter(child -> child.info().commandLine().orElse("").contains(" guard "))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        dir = folder;
+        probe = new Probe(dir);
+        Files.writeString(dir.resolve("health"), "#!/bin/sh\ntest ! -e \"${0%/*}/sick-$LAMPLIGHTER_BOX\"\n");
+        Files.setPosixFilePermissions(dir.resolve("health"), PosixFilePermissions.fromString("rwx------"));
+        cluster = Cluster.start(dir);
+        cluster.ok("cluster", "set", "lease=4s", "rebalance=off");
+        edge = cluster.edge("e");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void killedAgentsGuardKillsTheAppsAndSeals() {
+        Scene scene = wake("killed.test");
+        ProcessHandle guard = scene.guard();
+        // What a terminal or a service manager may send first.
+        Stream.of("TERM", "INT", "HUP").forEach(name -> signal(name, List.of(guard.pid())));
+
+        scene.box().kill();
+
+        assertMovesCleanly(scene);
+        Probe.awaitGone(List.of(guard.pid()));
+        assertThat(scene.box().log()).contains("its agent died, and its guard stopped the apps");
+    }
+
+    @Test
+    void stoppedAgentsAppsAreFrozenAndThenKilledWithoutAThaw() {
+        Scene scene = wake("stopped.test");
+
+        scene.box().signal("STOP");
+        awaitMove(scene);
+        assertThat(scene.pids()).allMatch(Probe::isAlive);
+        scene.box().signal("CONT");
+
+        assertMovesCleanly(scene);
+    }
+
+    @Test
+    void boxWithoutTheBucketClosesStreamsAndFreezesItsApps() throws Exception {
+        Scene scene = wake("cut.test");
+        try (var socket = Client.webSocket(edge, scene.app())) {
+            cutFromBucket(scene.box().name());
+            socket.awaitClosed();
+            awaitMove(scene);
+            assertThat(scene.box().admin("/v1/hostnames").body()).doesNotContain(scene.app());
+            assertThat(scene.box().admin("/readyz").statusCode()).isEqualTo(503);
+        } finally {
+            faults("{\"clients\": {}}");
+        }
+        assertMovesCleanly(scene);
+    }
+
+    @Test
+    void outageFreezesAppsAndItsEndThawsTheSameProcesses() throws Exception {
+        Scene scene = wake("outage.test");
+        try {
+            cutFromBucket("*");
+            await().atMost(PATIENCE).until(() -> scene.pids().stream().allMatch(GuardIT::isFrozen));
+        } finally {
+            faults("{\"clients\": {}}");
+        }
+        assertThat(edge.served(scene.app()).path("env")).isEqualTo(scene.environment());
+        await().atMost(PATIENCE).until(() -> scene.pids().stream().noneMatch(GuardIT::isFrozen));
+    }
+
+    @Test
+    void drainFinishesRequestsClosesStreamsAndFailsNothing() throws Exception {
+        Scene scene = wake("drained.test");
+        long guard = scene.guard().pid();
+        var slow = CompletableFuture.supplyAsync(() -> edge.request("GET", scene.app(), "/slow/2000"));
+        await().atMost(PATIENCE).until(() -> !probe.moments(scene.app(), "slow").isEmpty());
+
+        try (var events = Client.events(edge, scene.app())) {
+            scene.box().process().destroy();
+            while (scene.box().process().isAlive()) {
+                assertThat(edge.request("POST", scene.app(), "/").statusCode()).isEqualTo(200);
+            }
+            events.awaitClosed();
+        }
+
+        assertThat(slow.get().body()).isEqualTo("slow");
+        assertThat(scene.box().process().exitValue()).isZero();
+        assertThat(Probe.isAlive(guard)).isFalse();
+        assertMovesCleanly(scene);
+    }
+
+    @Test
+    void agentThatLosesItsGuardKillsTheAppsAndExits() throws Exception {
+        Scene scene = wake("unguarded.test");
+
+        scene.guard().destroyForcibly();
+
+        assertThat(scene.box().process().waitFor()).isOne();
+        assertMovesCleanly(scene);
+    }
+
+    @Test
+    void guardThatStopsAnsweringCountsAsDead() throws Exception {
+        Scene scene = wake("stuck.test");
+
+        signal("STOP", List.of(scene.guard().pid()));
+
+        assertThat(scene.box().process().waitFor()).isOne();
+        assertMovesCleanly(scene);
+    }
+
+    @Test
+    void nextAgentKillsWhatOutlivedBothAgentAndGuard() {
+        Scene scene = wake("leftover.test");
+        List<Long> both = List.of(scene.box().process().pid(), scene.guard().pid());
+        signal("STOP", both);
+        signal("KILL", both);
+        scene.box().process().onExit().join();
+        Probe.awaitGone(List.of(probe.moments(scene.app(), "app").getFirst().pid()));
+        assertThat(scene.pids()).anyMatch(Probe::isAlive);
+
+        Daemon next = startBox(scene.box().name());
+
+        Probe.awaitGone(scene.pids());
+        await().atMost(PATIENCE).until(() -> next.log().contains("an earlier agent left running"));
+        awaitMove(scene);
+    }
+
+    @Test
+    void commitOfAnAppThatWakesFromAMachinePauseIsRefused() throws Exception {
+        Scene scene = wake("committer.test");
+        await().atMost(PATIENCE)
+                .until(() -> !probe.moments(scene.app(), "commit-204").isEmpty());
+        var machine = new ArrayList<>(scene.pids());
+        machine.addAll(List.of(scene.box().process().pid(), scene.guard().pid()));
+
+        signal("STOP", machine);
+        JsonNode heir = awaitMove(scene);
+        await().atMost(PATIENCE).until(() -> state(scene).endsWith(" " + generation(heir)));
+        signal("CONT", machine);
+
+        assertThat(commitAs(scene)).isIn(409, 503);
+        Probe.awaitGone(scene.pids());
+        assertThat(commitAs(scene)).isEqualTo(409);
+        assertThat(state(scene)).endsWith(" " + generation(heir));
+        assertThat(cluster.ok("apps", "show", scene.app()))
+                .contains(heir.at("/env/LAMPLIGHTER_BOX").asText());
+    }
+
+    @Test
+    void boxWhoseHealthCommandFailsGivesUpItsApps() throws IOException {
+        Scene scene = wake("sick.test");
+
+        Files.createFile(dir.resolve("sick-" + scene.box().name()));
+
+        assertMovesCleanly(scene);
+        assertThat(scene.box().admin("/readyz").body()).contains("the health command exited with status 1");
+        assertThat(scene.box().terminate()).isZero();
+    }
+
+    /** Brings the fleet back to two healthy boxes, and wakes a new app on one of them. */
+    private static Scene wake(String app) {
+        BOXES.values().removeIf(box -> !box.process().isAlive());
+        while (BOXES.size() < 2) {
+            startBox("box-" + ++boxesMade);
+        }
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> BOXES.values().stream()
+                        .allMatch(box -> box.admin("/readyz").statusCode() == 200));
+        cluster.ok("hosts", "add", app);
+        JsonNode answer = edge.served(app);
+        Daemon box = BOXES.get(answer.at("/env/LAMPLIGHTER_BOX").asText());
+        return new Scene(app, box, generation(answer), probe.awaitRunning(app, generation(answer)), answer.path("env"));
+    }
+
+    private static Daemon startBox(String name) {
+        Daemon box = cluster.box(
+                name, probe.boxFlags("--health-command=" + dir.resolve("health"), "--health-interval=300ms"));
+        BOXES.put(name, box);
+        return box;
+    }
+
+    private static JsonNode awaitMove(Scene scene) {
+        return edge.served(scene.app(), answer -> generation(answer) > scene.generation());
+    }
+
+    private static void assertMovesCleanly(Scene scene) {
+        probe.awaitRunning(scene.app(), generation(awaitMove(scene)));
+        Probe.awaitGone(scene.pids());
+        probe.assertNeverRanTwiceAtOnce(scene.app());
+    }
+
+    private static long generation(JsonNode answer) {
+        return answer.at("/env/LAMPLIGHTER_GENERATION").asLong();
+    }
+
+    private static String state(Scene scene) {
+        return edge.request("GET", scene.app(), "/state").body();
+    }
+
+    private static int commitAs(Scene scene) throws Exception {
+        JsonNode variables = scene.environment();
+        return put(
+                variables.path("LAMPLIGHTER_STATE_URL").asText(),
+                variables.path("LAMPLIGHTER_STATE_TOKEN").asText(),
+                "stale");
+    }
+
+    private static void cutFromBucket(String box) throws Exception {
+        faults("{\"clients\": {\"%s\": {\"cut\": true}}}".formatted(box));
+    }
+
+    private static void faults(String json) throws Exception {
+        assertThat(put(cluster.endpoint() + "/_control/faults", "devsecret123", json))
+                .isBetween(200, 204);
+    }
+
+    private static int put(String url, String token, String body) throws Exception {
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            var request = HttpRequest.newBuilder(URI.create(url))
+                    .header("Authorization", "Bearer " + token)
+                    .PUT(BodyPublishers.ofString(body));
+            return http.send(request.build(), BodyHandlers.discarding()).statusCode();
+        }
+    }
+
+    private static boolean isFrozen(long pid) {
+        return Probe.state(pid) == 'T';
+    }
+
+    private static void signal(String name, List<Long> pids) {
+        Daemon.signal(
+                name,
+                pids.stream().map(pid -> ProcessHandle.of(pid).orElseThrow()).toList());
+    }
+}
