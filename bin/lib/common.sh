@@ -1,9 +1,14 @@
 # shellcheck shell=bash
-# Finds JDK 25 by reading files, so that looking costs no process.
+# What every script needs. JDK 25 is found by reading files, so that looking costs no process.
 
 die() {
   echo "lamplighter: $*" >&2
   exit 1
+}
+
+# Holds descriptor 9 until the subshell ends, so that of many launchers started at once, one does the work.
+lock() {
+  if command -v flock >/dev/null; then flock 9; fi
 }
 
 # Sets jdk and jdk_version if the directory holds a JDK 25.
