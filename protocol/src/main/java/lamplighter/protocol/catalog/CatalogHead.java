@@ -36,7 +36,7 @@ public record CatalogHead(
         long reservedMillis) {
     public static final String KEY = "catalog/head";
     public static final int MAX_SLOTS = 1 << 22;
-    public static final int DEFAULT_SLOTS = 1 << 22;
+    public static final int DEFAULT_SLOTS = 16_384;
 
     private static final int WRITES_KEPT = 32;
 
