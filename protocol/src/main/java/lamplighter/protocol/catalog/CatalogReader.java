@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
@@ -24,13 +25,20 @@ import org.jspecify.annotations.Nullable;
  * <p>Replaced pages are deleted, so a missing page is damage only if a head read afterwards still names it.
  */
 public final class CatalogReader {
-    private static final int PAGES_AT_ONCE = 32;
+    public static final int PAGES_AT_ONCE = 32;
 
     private final Context context;
+    private final Supplier<CompletableFuture<Void>> turn;
     private @Nullable Catalog newest;
 
     public CatalogReader(Context context) {
+        this(context, Futures::done);
+    }
+
+    /** @param turn is waited for before each page is read */
+    public CatalogReader(Context context, Supplier<CompletableFuture<Void>> turn) {
         this.context = context;
+        this.turn = turn;
     }
 
     /** The current version, with no pages. */
@@ -66,7 +74,8 @@ public final class CatalogReader {
         return Fanout.each(
                         refs,
                         atOnce,
-                        ref -> Futures.object(context, ref.key())
+                        ref -> turn.get()
+                                .thenCompose(_ -> Futures.object(context, ref.key()))
                                 .thenAccept(stored -> stored.ifPresentOrElse(
                                         found -> pages.accept(Page.decode(ref, found.body())), () -> missing.add(ref))))
                 .thenCompose(_ -> missing.isEmpty()

@@ -16,7 +16,6 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.calls.Fanout;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.CatalogDamage;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -53,16 +52,8 @@ final class CatalogRemains {
         return Futures.object(context, CatalogHead.KEY)
                 .thenApply(CatalogRemains::new)
                 .thenCompose(remains -> remains.pages(context)
-                        .thenCompose(pages -> {
-                            int[] done = {0};
-                            return Fanout.each(
-                                    pages,
-                                    32,
-                                    page -> Futures.object(context, page.key()).thenAccept(found -> {
-                                        found.ifPresent(object -> remains.keep(page, object.body()));
-                                        progress.update("Reading the catalog", ++done[0], pages.size());
-                                    }));
-                        })
+                        .thenCompose(pages -> session.pacedPages(
+                                pages, "Reading the catalog", progress, page -> remains.read(context, page)))
                         .thenApply(_ -> remains));
     }
 
@@ -131,6 +122,11 @@ final class CatalogRemains {
                         .thenApply(listing -> listing.entries().stream()
                                 .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
                                 .toList());
+    }
+
+    private CompletableFuture<Void> read(Context context, PageRef page) {
+        return Futures.object(context, page.key())
+                .thenAccept(found -> found.ifPresent(object -> keep(page, object.body())));
     }
 
     private void keep(PageRef page, byte[] body) {

@@ -148,7 +148,7 @@ final class CatalogWriter {
         LocalTick began = outer.now();
         return new Commit(session, batch.progress()).write(base, revision).thenCompose(landed -> {
             if (!revision.folded().isEmpty()) {
-                var _ = sweeper.sweepSoon();
+                var _ = sweeper.sweepSoon(session);
             }
             if (landed) {
                 return Futures.done();

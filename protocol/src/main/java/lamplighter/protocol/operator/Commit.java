@@ -2,13 +2,11 @@ package lamplighter.protocol.operator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Write;
-import lamplighter.protocol.calls.Fanout;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.catalog.Catalog;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one revision of the catalog: its pages first, and then the head that makes them count. */
 record Commit(Session session, Progress progress) {
-    private static final int PAGES_AT_ONCE = 32;
 
     /** Whether the revision surely landed. */
     CompletableFuture<Boolean> write(Catalog base, Revision revision) {
@@ -31,13 +28,12 @@ record Commit(Session session, Progress progress) {
     }
 
     CompletableFuture<Void> writePages(Catalog base, Revision revision) {
-        List<PageRef> pages = revision.folded();
-        int[] done = {0};
-        return Fanout.each(
-                pages,
-                PAGES_AT_ONCE,
-                page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base)))
-                        .thenRun(() -> progress.update("Writing the catalog", ++done[0], pages.size())));
+
+        return session.pacedPages(
+                revision.folded(),
+                "Writing the catalog",
+                progress,
+                page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base))));
     }
 
     CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {

@@ -7,6 +7,7 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Fanout;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.time.LocalTick;
 
@@ -27,11 +28,11 @@ final class PageSweeper {
         this.context = context;
     }
 
-    /** Sweeps now, unless it has just done so. */
-    CompletableFuture<Void> sweepSoon() {
+    /** Sweeps now, unless it has just done so. It keeps the writer's pace, but cannot end the writer's session. */
+    CompletableFuture<Void> sweepSoon(Session writer) {
         if (sweep.isDone() && context.elapsed(sweptAt, GAP)) {
             sweptAt = context.now();
-            sweep = Session.once(context, PageSweeper::sweep).exceptionally(_ -> null);
+            sweep = Session.once(context, session -> sweep(session, writer)).exceptionally(_ -> null);
         }
         return sweep;
     }
@@ -40,7 +41,7 @@ final class PageSweeper {
         return sweep;
     }
 
-    private static CompletableFuture<Void> sweep(Session session) {
+    private static CompletableFuture<Void> sweep(Session session, Session writer) {
         var listed = Futures.list(session.context(), PageRef.PREFIX);
         return session.catalogs()
                 .head()
@@ -50,7 +51,11 @@ final class PageSweeper {
                             .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
                             .filter(page -> page.version() <= head.version() && !page.equals(head.page(page.number())))
                             .toList();
-                    return Fanout.each(unused, 16, page -> Futures.delete(session.context(), page.key()));
+                    return Fanout.each(
+                            unused,
+                            CatalogReader.PAGES_AT_ONCE,
+                            page -> Futures.sleep(session.context(), writer.takeTurn())
+                                    .thenCompose(_ -> Futures.delete(session.context(), page.key())));
                 }));
     }
 }

@@ -126,7 +126,7 @@ final class Salvage {
                 .thenCompose(_ -> commit.writeHead(remains.tag(), revision.head()))
                 .thenCompose(landed -> landed
                         ? new PageSweeper(context)
-                                .sweepSoon()
+                                .sweepSoon(session)
                                 .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames(), losses(remains)))
                         : CatalogRemains.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));

@@ -17,6 +17,7 @@ import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogDamage;
 import lamplighter.protocol.catalog.CatalogReader;
+import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
@@ -39,7 +40,7 @@ final class Session {
         patience = new Patience(outer, this::fail);
         context = patience.context();
         rosters = new RosterFollower(context, () -> {});
-        catalogs = new CatalogReader(context);
+        catalogs = new CatalogReader(context, this::turn);
     }
 
     /** Runs the work in a session of its own, and leaves nothing running afterwards. */
@@ -116,10 +117,21 @@ final class Session {
     /** Runs a task of about one request for each item, slowly enough to leave the fleet its beats and claims. */
     <T> CompletableFuture<Void> paced(
             Collection<T> items, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
+        return paced(items, CALLS_AT_ONCE, stage, progress, task);
+    }
+
+    /** As above, for pages: fewer at once, since each is large. */
+    CompletableFuture<Void> pacedPages(
+            Collection<PageRef> pages, String stage, Progress progress, Function<PageRef, CompletableFuture<?>> task) {
+        return paced(pages, CatalogReader.PAGES_AT_ONCE, stage, progress, task);
+    }
+
+    private <T> CompletableFuture<Void> paced(
+            Collection<T> items, int atOnce, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
         int[] done = {0};
         return Fanout.each(
                 items,
-                CALLS_AT_ONCE,
+                atOnce,
                 item -> turn().thenCompose(_ -> task.apply(item))
                         .thenRun(() -> progress.update(stage, ++done[0], items.size())));
     }
@@ -139,6 +151,17 @@ final class Session {
                 }));
     }
 
+    /** Books one request, and says how long it must wait. A fleet with no members has no claims to leave room for. */
+    Duration takeTurn() {
+        Roster roster = rosters.roster();
+        LocalTick now = context.now();
+        double share =
+                context.climate().throttling(now) ? 0.2 : roster.members().isEmpty() ? 0.9 : 0.5;
+        LocalTick mine = nextTurn.orLater(now);
+        nextTurn = mine.plus(Spans.ofSeconds(1 / (share * roster.timings().spareRate())));
+        return mine.since(now);
+    }
+
     private Roster trustedRoster() {
         String damage = rosters.damage();
         if (damage != null) {
@@ -150,13 +173,8 @@ final class Session {
     }
 
     private CompletableFuture<Void> turn() {
-        Roster roster = rosters.roster();
-        LocalTick now = context.now();
-        double share =
-                context.climate().throttling(now) ? 0.2 : roster.members().isEmpty() ? 0.9 : 0.5;
-        LocalTick mine = nextTurn.orLater(now);
-        nextTurn = mine.plus(Spans.ofSeconds(1 / (share * roster.timings().spareRate())));
-        return now.isBefore(mine) ? Futures.sleep(context, mine.since(now)) : Futures.done();
+        Duration wait = takeTurn();
+        return wait.isZero() ? Futures.done() : Futures.sleep(context, wait);
     }
 
     private void fail(Throwable cause) {

@@ -1,0 +1,252 @@
+package lamplighter.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Virtual time and a bucket in memory, for testing one protocol class at a time. Calls take random times, so they
+ * overlap and reorder, and the seed decides how.
+ */
+public final class Bench {
+    private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+    private record Task(long at, long order, Runnable work) {}
+
+    private record Stored(byte[] body, ETag tag, StoreTime modified) {}
+
+    /** One call, as the bucket received it. */
+    public record Call(String machine, String kind, String key, LocalTick at) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
+    private final SortedMap<String, Stored> objects = new TreeMap<>();
+    private final List<Call> calls = new ArrayList<>();
+    private final SplittableRandom random;
+    private long nanos;
+    private long serial;
+    private double lostReplies;
+    private @Nullable Failure outage;
+
+    public Bench(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /** A machine that can lose power. Its calls that are on their way still land. */
+    public final class Machine implements Scheduler, Bucket {
+        private final String name;
+        private final Context context = new Context(this, this, random.split(), (_, _) -> {});
+        private boolean dead;
+
+        private Machine(String name) {
+            this.name = name;
+        }
+
+        public Context context() {
+            return context;
+        }
+
+        public void kill() {
+            dead = true;
+        }
+
+        @Override
+        public LocalTick now() {
+            return new LocalTick(nanos);
+        }
+
+        @Override
+        public Timer after(Duration delay, Runnable task) {
+            boolean[] cancelled = {false};
+            schedule(delay, () -> {
+                if (!dead && !cancelled[0]) {
+                    task.run();
+                }
+            });
+            return () -> cancelled[0] = true;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            after(Duration.ZERO, task);
+        }
+
+        @Override
+        public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+            call("get", key, reply, reply::accept, () -> {
+                Stored stored = objects.get(key);
+                return stored == null
+                        ? new GetResult.Missing(storeTime())
+                        : stored.tag().equals(known)
+                                ? new GetResult.Unchanged(storeTime())
+                                : new GetResult.Found(stored.body(), stored.tag(), stored.modified(), storeTime());
+            });
+        }
+
+        @Override
+        public void put(Write write, Consumer<PutResult> reply) {
+            call("put", write.key(), reply, reply::accept, () -> {
+                Stored stored = objects.get(write.key());
+                return Objects.equals(stored == null ? null : stored.tag(), write.replaces())
+                        ? new PutResult.Applied(store(write.key(), write.body()), storeTime())
+                        : new PutResult.Refused();
+            });
+        }
+
+        @Override
+        public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+            call(
+                    "list",
+                    prefix,
+                    reply,
+                    reply::accept,
+                    () -> new ListResult.Page(
+                            keys(prefix).stream()
+                                    .map(key -> new ListResult.Entry(
+                                            key,
+                                            objects.get(key).tag(),
+                                            objects.get(key).modified(),
+                                            body(key).length))
+                                    .toList(),
+                            null,
+                            storeTime()));
+        }
+
+        @Override
+        public void delete(String key, Consumer<DeleteResult> reply) {
+            call("delete", key, reply, reply::accept, () -> {
+                objects.remove(key);
+                return new DeleteResult.Deleted();
+            });
+        }
+
+        private <R> void call(String kind, String key, Consumer<R> reply, Consumer<Failure> fail, Supplier<R> apply) {
+            schedule(latency(), () -> {
+                calls.add(new Call(name, kind, key, now()));
+                Failure failure = outage;
+                R result = failure == null ? apply.get() : null;
+                if (failure != null) {
+                    after(latency(), () -> fail.accept(failure));
+                } else if (random.nextDouble() < lostReplies) {
+                    after(latency(), () -> fail.accept(new Failure(Failure.Kind.UNAVAILABLE, "the reply was lost")));
+                } else {
+                    after(latency(), () -> reply.accept(result));
+                }
+            });
+        }
+    }
+
+    public Machine machine(String name) {
+        return new Machine(name);
+    }
+
+    public Context context(String name) {
+        return machine(name).context();
+    }
+
+    public void runFor(Duration span) {
+        boolean[] over = {false};
+        schedule(span, () -> over[0] = true);
+        runUntil(() -> over[0]);
+    }
+
+    public void runUntil(BooleanSupplier condition) {
+        long limit = nanos + Duration.ofMinutes(10).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(!tasks.isEmpty() && nanos < limit)
+                    .as("still making progress")
+                    .isTrue();
+            Task task = tasks.remove();
+            nanos = task.at();
+            task.work().run();
+        }
+    }
+
+    /** Runs until the future is done, and throws what it failed with. */
+    public <T> T await(CompletableFuture<T> future) {
+        runUntil(future::isDone);
+        if (future.isCompletedExceptionally()) {
+            throw (RuntimeException) future.exceptionNow();
+        }
+        return future.join();
+    }
+
+    public void loseReplies(double share) {
+        lostReplies = share;
+    }
+
+    /** Answers every call so, until given null. */
+    public void failWith(@Nullable Failure failure) {
+        outage = failure;
+    }
+
+    /** The calls since this was last asked. */
+    public List<Call> takeCalls() {
+        List<Call> taken = List.copyOf(calls);
+        calls.clear();
+        return taken;
+    }
+
+    public List<String> keys(String prefix) {
+        return objects.keySet().stream().filter(key -> key.startsWith(prefix)).toList();
+    }
+
+    public byte[] body(String key) {
+        return objects.get(key).body();
+    }
+
+    public ETag store(String key, byte[] body) {
+        var tag = new ETag(Long.toString(++serial));
+        objects.put(key, new Stored(body, tag, storeTime()));
+        return tag;
+    }
+
+    public void erase(String key) {
+        objects.remove(key);
+    }
+
+    /** Running the result puts the bucket back as it is now. */
+    public Runnable backUp() {
+        var copy = new TreeMap<>(objects);
+        return () -> {
+            objects.clear();
+            objects.putAll(copy);
+        };
+    }
+
+    private StoreTime storeTime() {
+        return new StoreTime(EPOCH_MILLIS + Duration.ofNanos(nanos).toSeconds() * 1000);
+    }
+
+    private Duration latency() {
+        return Duration.ofMillis(random.nextLong(2, 40));
+    }
+
+    private void schedule(Duration delay, Runnable work) {
+        tasks.add(new Task(nanos + delay.toNanos(), ++serial, work));
+    }
+}

@@ -1,0 +1,174 @@
+package lamplighter.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.box.Box;
+import lamplighter.protocol.box.Gate;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.Explanation;
+import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.operator.Init;
+import lamplighter.protocol.operator.Listing;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Recovery;
+import lamplighter.protocol.operator.Status;
+import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/** An initialised cluster on a {@link Bench}, with an operator's verbs and real boxes whose apps do nothing. */
+public final class Desk {
+    public final Bench bench;
+    public final Context context;
+    public final HostChanges changes;
+
+    private final Map<String, Box> boxes = new TreeMap<>();
+    private final Map<String, Bench.Machine> machines = new TreeMap<>();
+
+    public Desk(long seed, int slotLimit) {
+        bench = new Bench(seed);
+        context = bench.context("operator");
+        changes = new HostChanges(context);
+        bench.await(Init.run(context, slotLimit));
+    }
+
+    /** {@code PREFIX0.example} and so on, each with its default app. */
+    public static List<Assignment> numbered(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> new Assignment(prefix + n + ".example", null))
+                .toList();
+    }
+
+    public HostChanges.Added add(List<Assignment> assignments) {
+        return bench.await(changes.add(assignments, false, Progress.NONE));
+    }
+
+    public HostChanges.Added add(String hostname, @Nullable String app) {
+        return add(List.of(new Assignment(hostname, app)));
+    }
+
+    public HostChanges.Added replace(String hostname, String app) {
+        return bench.await(changes.add(List.of(new Assignment(hostname, app)), true, Progress.NONE));
+    }
+
+    public int remove(String... hostnames) {
+        return bench.await(changes.remove(List.of(hostnames), Progress.NONE));
+    }
+
+    public List<Row> rows() {
+        return bench.await(Listing.rows(context));
+    }
+
+    public Explanation explain(String hostname) {
+        return bench.await(Explanation.ofHostname(context, hostname));
+    }
+
+    public Status status() {
+        return bench.await(Status.read(context, Progress.NONE));
+    }
+
+    public Recovery.Result recover() {
+        return bench.await(Recovery.run(context, Progress.NONE));
+    }
+
+    public CatalogHead head() {
+        return Json.decode(bench.body(CatalogHead.KEY), CatalogHead.class).orElseThrow();
+    }
+
+    public void startBoxes(String... names) {
+        for (String name : names) {
+            Bench.Machine machine = bench.machine(name);
+            var box =
+                    new Box(machine.context(), new Profile(name, "pool", name + ":1", "key", 1, "test"), new NoApps());
+            machines.put(name, machine);
+            boxes.put(name, box);
+            box.start();
+        }
+        settle();
+    }
+
+    public void powerOff(String box) {
+        machines.get(box).kill();
+        boxes.remove(box);
+    }
+
+    public void settle() {
+        for (int tries = 0; !(status().settled() && status().roster().members().size() == boxes.size()); tries++) {
+            assertThat(tries).as("the fleet settles").isLessThan(120);
+            bench.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    /** The boxes that would let a request for this row in, if an edge with that catalog version sent it. */
+    public List<Tenure> admitting(Row row, long catalogVersion) {
+        return boxes.values().stream()
+                .flatMap(box -> box.gate().tenures().stream()
+                        .filter(tenure -> tenure.slot() == row.slot()
+                                && box.gate().admit(row.slot(), tenure.generation(), catalogVersion)
+                                        instanceof Gate.Admitted))
+                .toList();
+    }
+
+    /** The one tenure that serves the hostname, once the fleet has settled. */
+    public Tenure serving(String hostname) {
+        settle();
+        Row row = explain(hostname).rows().getFirst();
+        List<Tenure> tenures = admitting(row, head().version());
+        assertThat(tenures).hasSize(1);
+        return tenures.getFirst();
+    }
+
+    public void commit(String hostname, String state) {
+        var outcome = new CompletableFuture<Tenure.Commit>();
+        serving(hostname).commit(explain(hostname).rows().getFirst().app(), state.getBytes(UTF_8), outcome::complete);
+        assertThat(bench.await(outcome)).isEqualTo(Tenure.Commit.SAVED);
+    }
+
+    public @Nullable String state(String hostname) {
+        byte[] state =
+                serving(hostname).state(explain(hostname).rows().getFirst().app());
+        return state == null ? null : new String(state, UTF_8);
+    }
+
+    private static final class NoApps implements Apps {
+        @Override
+        public void leaseExtended(String incarnation, LocalTick until) {}
+
+        @Override
+        public void freeze() {}
+
+        @Override
+        public void thaw() {}
+
+        @Override
+        public void retire(Tenure tenure, Runnable done) {
+            done.run();
+        }
+
+        @Override
+        public void kill(Tenure tenure, Runnable done) {
+            done.run();
+        }
+
+        @Override
+        public void killAll(Runnable done) {
+            done.run();
+        }
+
+        @Override
+        public boolean isBusy(int slot) {
+            return false;
+        }
+    }
+}
