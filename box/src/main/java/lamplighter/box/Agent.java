@@ -4,11 +4,10 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import lamplighter.box.apps.App;
 import lamplighter.box.apps.AppMetrics;
 import lamplighter.box.apps.Entrance;
@@ -18,9 +17,12 @@ import lamplighter.box.guard.GuardLink;
 import lamplighter.node.HostPort;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
+import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.box.Box;
+import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.membership.OwnSeal;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.transport.BoxPort;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
@@ -28,7 +30,7 @@ import lamplighter.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /** One box, wired up: the protocol on its own thread, and edges, gate and apps on the traffic thread. */
-final class Agent {
+public final class Agent implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Agent.class.getName());
 
     /** Beyond the apps' own time, how long a drain may wait for the bucket and for heirs. */
@@ -37,8 +39,7 @@ final class Agent {
     /** Edges close their idle connections when told to; this is for those that do not. */
     private static final Duration FAREWELL = Duration.ofMillis(500);
 
-    private final BoxOptions options;
-    private final TrafficThread traffic;
+    private final AgentSettings settings;
     private final Node node;
     private final HostedApps apps;
     private final Relay relay;
@@ -47,52 +48,64 @@ final class Agent {
     private volatile @Nullable String illness;
 
     /** Makes the kind of app that the box runs. */
-    interface AppKind {
-        App.Factory create(AppMetrics metrics) throws IOException;
+    public interface AppKind {
+        App.Factory create(AppMetrics metrics, Supplier<Gate> gate) throws IOException;
     }
 
-    /** Opens the ports. Nothing is written to the bucket until {@link #start}. */
-    Agent(BoxOptions options, TrafficThread traffic, @Nullable GuardLink guard, AppKind kind) throws IOException {
-        this.options = options;
-        this.traffic = traffic;
-        node = new Node(Role.BOX, options.name, options.bucket.config(), options.skew.clock());
+    /**
+     * Opens the port for edges. Nothing is written to the bucket until {@link #start}.
+     *
+     * @param guard null if the apps run inside this process
+     */
+    public Agent(AgentSettings settings, TrafficThread traffic, @Nullable GuardLink guard, AppKind kind)
+            throws IOException {
+        this.settings = settings;
+        node = new Node(Role.BOX, settings.name(), settings.bucket(), settings.wallClock());
         var metrics = new AppMetrics(node.metrics());
-        apps = new HostedApps(kind.create(metrics), options.apps.patience(), traffic, guard, metrics);
 
-        // The box must know its port, and the port its box. No edge can know the key before the box has started.
+        // The box must know its port and its apps, and they their box. None of them acts before the box has started.
         var made = new CompletableFuture<Box>();
+        Supplier<Gate> gate = () -> made.join().gate();
+        apps = new HostedApps(kind.create(metrics, gate), settings.patience(), traffic, guard, metrics);
+        relay = Relay.toApps(
+                traffic.loop(), Limits.BOX, new Entrance(gate, apps, traffic, metrics, settings.maxRequests()));
         var identity = Identity.generate();
-        var entrance = new Entrance(() -> made.join().gate(), apps, traffic, metrics, options.maxRequests);
-        relay = Relay.toApps(traffic.loop(), Limits.BOX, entrance);
         var port = new BoxPort(
                 identity,
                 relay,
                 node.context().scheduler(),
                 (key, verdict) -> made.join().edges().check(key, verdict),
                 link -> made.join().accept(link));
-        InetSocketAddress bound = port.listen(options.listen.resolve());
-        Profile profile = options.profile(bound, identity.fingerprint());
+        Profile profile = settings.profile(port.listen(settings.listen().resolve()), identity.fingerprint());
         box = new Box(node.context(), profile, apps);
         made.complete(box);
+        LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
+    }
 
-        HostPort admin = new AdminRoutes(node, box, apps)
-                .addTo(options.admin.server())
+    public void serveAdmin(AdminServer server) throws IOException {
+        HostPort address = new AdminRoutes(node, box, apps)
+                .addTo(server)
                 .readiness(this::whyUnfit)
                 .start();
-        LOG.log(INFO, "box " + options.name + " listens for edges on " + profile.address() + ", admin on " + admin);
+        LOG.log(INFO, "box " + settings.name() + " has its admin port on " + address);
     }
 
-    void start() {
-        onProtocolThread(box::start);
-        Map<String, String> environment = options.apps.environment(options.name);
-        options.healthCommand()
-                .map(program -> new HealthCheck(program, environment, options.healthInterval, traffic, this::judged))
-                .ifPresent(HealthCheck::start);
+    public void start() {
+        node.context().scheduler().execute(box::start);
     }
 
-    private void judged(boolean healthy, String why) {
+    public Roster roster() {
+        return box.roster();
+    }
+
+    public Gate gate() {
+        return box.gate();
+    }
+
+    /** An unhealthy box asks for its apps to be moved. */
+    public void setHealthy(boolean healthy, String why) {
         illness = healthy ? null : why;
-        onProtocolThread(() -> box.healthy(healthy, why));
+        node.context().scheduler().execute(() -> box.healthy(healthy, why));
     }
 
     private Optional<String> whyUnfit() {
@@ -101,10 +114,12 @@ final class Agent {
                 : Optional.ofNullable(box.unfit()).or(() -> Optional.ofNullable(illness));
     }
 
-    /** Hands every app over and leaves the fleet. Completes with false if the bucket did not allow that in time. */
-    CompletableFuture<Boolean> drain() {
+    /** Hands every app over and leaves the fleet. Completes with false if that did not finish in time. */
+    public CompletableFuture<Boolean> drain() {
         leaving = true;
-        Duration patience = options.apps.longestHandover().plus(DRAIN_ALLOWANCE);
+        Duration patience = DRAIN_ALLOWANCE
+                .plus(settings.patience().drain())
+                .plus(settings.patience().stop());
         return node.<Boolean>start(done -> box.drain(() -> done.accept(true)))
                 .completeOnTimeout(false, patience.toMillis(), MILLISECONDS)
                 .thenCompose(left ->
@@ -120,10 +135,14 @@ final class Agent {
     /** Only once the apps are confirmed gone. */
     CompletableFuture<Boolean> seal(String incarnation, String cause) {
         return node.start(
-                done -> OwnSeal.seal(node.context(), options.name, incarnation, cause, () -> done.accept(true)));
+                done -> OwnSeal.seal(node.context(), settings.name(), incarnation, cause, () -> done.accept(true)));
     }
 
-    private void onProtocolThread(Runnable task) {
-        node.context().scheduler().execute(task);
+    /** Without a drain first, the fleet sees a silent death. */
+    @Override
+    public void close() {
+        halt();
+        relay.close();
+        node.close();
     }
 }

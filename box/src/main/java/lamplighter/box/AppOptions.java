@@ -83,36 +83,31 @@ final class AppOptions {
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "An app without requests for this long is put to sleep (default: 5m).")
-    private Duration idleTimeout = Duration.ofMinutes(5);
+    private Duration idleTimeout = Patience.DEFAULT.idle();
 
     @Option(
             names = "--drain-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "How long requests may take to finish when their app moves (default: 10s).")
-    private Duration drainTimeout = Duration.ofSeconds(10);
+    private Duration drainTimeout = Patience.DEFAULT.drain();
 
     @Option(
             names = "--start-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "How long an app may take to listen (default: 30s).")
-    private Duration startTimeout = Duration.ofSeconds(30);
+    private Duration startTimeout = Patience.DEFAULT.start();
 
     @Option(
             names = "--stop-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "How long an app may take to exit when asked, before it is killed (default: 3s).")
-    private Duration stopTimeout = Duration.ofSeconds(3);
+    private Duration stopTimeout = Patience.DEFAULT.stop();
 
     Patience patience() {
-        return new Patience(idleTimeout, drainTimeout);
-    }
-
-    /** The longest that one handover can take, the bucket aside. */
-    Duration longestHandover() {
-        return drainTimeout.plus(stopTimeout);
+        return new Patience(startTimeout, idleTimeout, drainTimeout, stopTimeout);
     }
 
     /** Empty for the demo app. */

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.box.apps.DemoApp;
-import lamplighter.box.apps.Launcher;
-import lamplighter.box.apps.ProcessApp;
+import lamplighter.box.apps.GuardedLauncher;
+import lamplighter.box.apps.OnDemandApp;
 import lamplighter.box.apps.StateApi;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.guard.GuardLink;
@@ -49,7 +49,7 @@ public final class BoxCommand implements Callable<Integer> {
         CompletableFuture<Void> stop = Signals.stopRequested();
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);
-        var agent = new Agent(options, traffic, guard, appKind(runner, guard, traffic));
+        Agent agent = options.open(traffic, guard, appKind(runner, guard, traffic));
         var _ = guard.lost().thenRun(agent::halt);
 
         CompletableFuture.anyOf(guard.ready(), guard.lost()).join();
@@ -75,12 +75,13 @@ public final class BoxCommand implements Callable<Integer> {
 
     private Agent.AppKind appKind(Optional<RunnerSettings> runner, GuardLink guard, TrafficThread traffic) {
         if (runner.isEmpty()) {
-            return metrics -> DemoApp.on(options.name, traffic, metrics);
+            return (metrics, _) -> DemoApp.on(options.name, traffic, metrics);
         }
-        return metrics -> {
+        return (metrics, _) -> {
             var stateApi = new StateApi(options.apps.stateAddress, traffic.loop(), metrics);
-            var launcher = new Launcher(guard, runner.get(), options.apps.ports, stateApi, options.apps.maxAwake);
-            return ProcessApp.using(launcher, traffic, metrics);
+            var launcher =
+                    new GuardedLauncher(guard, runner.get(), options.apps.ports, stateApi, options.apps.maxAwake);
+            return new OnDemandApp.Host(launcher, options.apps.patience().start(), traffic, metrics);
         };
     }
 

@@ -50,7 +50,7 @@ public final class BoxGroupCommand implements Callable<Integer> {
         List<Agent> agents = new ArrayList<>();
         for (BoxOptions box : boxes) {
             var traffic = new TrafficThread(loops.next());
-            agents.add(new Agent(box, traffic, null, metrics -> DemoApp.on(box.name, traffic, metrics)));
+            agents.add(box.open(traffic, null, (metrics, _) -> DemoApp.on(box.name, traffic, metrics)));
         }
         agents.forEach(Agent::start);
         stop.join();

@@ -3,15 +3,15 @@ package lamplighter.box;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import lamplighter.box.apps.TrafficThread;
+import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
@@ -19,7 +19,7 @@ import lamplighter.node.Durations;
 import lamplighter.node.HostPort;
 import lamplighter.node.LogOptions;
 import lamplighter.node.admin.AdminOptions;
-import lamplighter.protocol.cluster.Profile;
+import lamplighter.node.admin.AdminServer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,9 +29,6 @@ import picocli.CommandLine.Spec;
 
 /** The flags of one box. */
 final class BoxOptions {
-    /** About the most that one request holds: its headers, and a buffer in each direction. */
-    private static final long BYTES_PER_REQUEST = 256 * 1024;
-
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
@@ -51,7 +48,7 @@ final class BoxOptions {
             paramLabel = "H:P",
             converter = HostPort.Converter.class,
             description = "Where edges connect. Nobody else is let in.")
-    HostPort listen;
+    private HostPort listen;
 
     @Option(
             names = "--advertise",
@@ -83,19 +80,19 @@ final class BoxOptions {
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "The pause between two runs of it (default: 2s).")
-    Duration healthInterval = Duration.ofSeconds(2);
+    private Duration healthInterval = Duration.ofSeconds(2);
 
     @Option(
             names = "--max-requests",
             paramLabel = "N",
             description = "The most requests and streams at once (default: one for each 256 KiB of heap).")
-    int maxRequests = Math.clamp(Runtime.getRuntime().maxMemory() / BYTES_PER_REQUEST, 16, 16_384);
+    private int maxRequests = AgentSettings.DEFAULT_MAX_REQUESTS;
 
     @Mixin
-    AdminOptions admin;
+    private AdminOptions admin;
 
     @Mixin
-    BucketOptions bucket;
+    private BucketOptions bucket;
 
     @Mixin
     ClockSkewOption skew;
@@ -106,12 +103,11 @@ final class BoxOptions {
     /** Checks what picocli cannot, before anything is started. Returns how apps run: empty for the demo app. */
     Optional<RunnerSettings> check() throws IOException {
         try {
-            profile(listen.resolve(), "");
+            settings();
             healthCommand();
             apps.environment(name);
-            bucket.config();
-            if (maxRequests < 1 || healthInterval.isZero()) {
-                throw new IllegalArgumentException("--max-requests and --health-interval must be more than zero");
+            if (healthInterval.isZero()) {
+                throw new IllegalArgumentException("--health-interval must be more than zero");
             }
             Optional<RunnerSettings> runner = apps.runner(name, identity(), data);
             makeDataFolder();
@@ -129,19 +125,24 @@ final class BoxOptions {
         }
     }
 
-    Profile profile(InetSocketAddress bound, String key) {
-        if (advertise == null && bound.getAddress().isAnyLocalAddress()) {
-            throw new IllegalArgumentException("Edges cannot connect to " + listen + ": add --advertise HOST:PORT");
-        }
-        if (advertise != null && advertise.port() == 0) {
-            throw new IllegalArgumentException("--advertise needs a port other than 0");
-        }
-        HostPort address = advertise != null ? advertise : new HostPort(listen.host(), bound.getPort());
-        String version = BoxOptions.class.getPackage().getImplementationVersion();
-        return new Profile(name, pool, address.toString(), key, weight, Objects.requireNonNullElse(version, "dev"));
+    private AgentSettings settings() {
+        return new AgentSettings(
+                name, pool, weight, listen, advertise, bucket.config(), skew.clock(), apps.patience(), maxRequests);
     }
 
-    Optional<String> healthCommand() {
+    /** An agent with its ports open and its health checked, which has yet to start. */
+    Agent open(TrafficThread traffic, @Nullable GuardLink guard, Agent.AppKind kind) throws IOException {
+        AdminServer server = admin.server();
+        var agent = new Agent(settings(), traffic, guard, kind);
+        agent.serveAdmin(server);
+        healthCommand()
+                .map(program ->
+                        new HealthCheck(program, apps.environment(name), healthInterval, traffic, agent::setHealthy))
+                .ifPresent(HealthCheck::start);
+        return agent;
+    }
+
+    private Optional<String> healthCommand() {
         return Optional.ofNullable(healthCommand).map(program -> AppOptions.program("--health-command", program));
     }
 

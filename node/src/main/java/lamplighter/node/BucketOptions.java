@@ -43,15 +43,8 @@ public final class BucketOptions {
     }
 
     public S3Config config() {
-        var aws = new AwsEnvironment(System.getenv());
         try {
-            return new S3Config(
-                    location,
-                    endpoint != null ? endpoint : aws.endpoint().orElse(null),
-                    aws.region(),
-                    aws.credentials(),
-                    aws.caBundle().orElse(null),
-                    bareTags);
+            return new AwsEnvironment(System.getenv()).config(location, endpoint, bareTags);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), "In the AWS settings: " + e.getMessage(), e);
         }

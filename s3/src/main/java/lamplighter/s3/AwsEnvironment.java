@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -44,6 +45,13 @@ public record AwsEnvironment(Map<String, String> variables) {
             throw new IllegalArgumentException("'" + text + "' is not a region, such as eu-west-1");
         }
         return text;
+    }
+
+    /** How to reach the bucket. An endpoint that is given wins over the environment's. */
+    public S3Config config(Location location, @Nullable URI given, boolean bareTags) {
+        URI endpoint = given != null ? given : endpoint().orElse(null);
+        return new S3Config(
+                location, endpoint, region(), credentials(), caBundle().orElse(null), bareTags);
     }
 
     public Optional<URI> endpoint() {

@@ -28,7 +28,7 @@ public final class HostedApps implements Apps {
 
     private volatile boolean halted;
 
-    /** @param guard null only in a group of demo boxes */
+    /** @param guard null if the apps run inside this process */
     public HostedApps(
             App.Factory factory, Patience patience, Scheduler traffic, @Nullable GuardLink guard, AppMetrics metrics) {
         this.factory = factory;

@@ -1,72 +1,15 @@
 package lamplighter.box.apps;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
-import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.Runner;
-import lamplighter.box.process.RunnerSettings;
 import lamplighter.protocol.ownership.Tenure;
 
-/** Has the guard start a run, with a port and a state token that are its own until it is confirmed gone. */
-public final class Launcher {
-    private final GuardLink guard;
-    private final RunnerSettings settings;
-    private final Ports ports;
-    private final StateApi stateApi;
-    private final int maxAwake;
-    private int awake;
+/** Starts and ends the runs of an {@link OnDemandApp}. All calls, in both directions, are on the traffic thread. */
+public interface Launcher {
+    /** The run's id, or nothing if the box has no room for another app. The listener is never called from within. */
+    OptionalInt launch(Tenure tenure, String app, Runner.Listener listener);
 
-    public Launcher(GuardLink guard, RunnerSettings settings, Ports ports, StateApi stateApi, int maxAwake) {
-        this.guard = guard;
-        this.settings = settings;
-        this.ports = ports;
-        this.stateApi = stateApi;
-        this.maxAwake = maxAwake;
-    }
+    void stop(int run);
 
-    /** The run's id, or nothing if the box has no room for another app. */
-    OptionalInt launch(Tenure tenure, String app, Runner.Listener listener) {
-        Optional<Ports.Reservation> free = awake < maxAwake ? ports.reserve() : Optional.empty();
-        if (free.isEmpty()) {
-            return OptionalInt.empty();
-        }
-        Ports.Reservation port = free.get();
-        String token = stateApi.grant(tenure, app);
-        Map<String, String> environment = new HashMap<>(settings.environment());
-        environment.put("PORT", Integer.toString(port.port()));
-        environment.put("LAMPLIGHTER_APP", app);
-        environment.put("LAMPLIGHTER_GENERATION", Long.toString(tenure.generation()));
-        environment.put("LAMPLIGHTER_STATE_URL", stateApi.url());
-        environment.put("LAMPLIGHTER_STATE_TOKEN", token);
-        awake++;
-        return OptionalInt.of(guard.start(app, port.port(), environment, new Runner.Listener() {
-            @Override
-            public void started(int run, String address) {
-                listener.started(run, address);
-            }
-
-            @Override
-            public void gone(int run, String why) {
-                awake--;
-                stateApi.revoke(token);
-                port.close();
-                listener.gone(run, why);
-            }
-        }));
-    }
-
-    void stop(int run) {
-        guard.stop(run);
-    }
-
-    void kill(int run) {
-        guard.kill(run);
-    }
-
-    Duration startTimeout() {
-        return settings.startTimeout();
-    }
+    void kill(int run);
 }

@@ -111,7 +111,7 @@ public final class Visit implements Observer {
         if (dials < MOST_DIALS) {
             unreachable.run();
         } else {
-            refuse(ProcessApp.APP_FAILED, "The app does not accept connections.");
+            refuse(OnDemandApp.APP_FAILED, "The app does not accept connections.");
         }
     }
 

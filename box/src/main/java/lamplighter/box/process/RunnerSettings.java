@@ -37,7 +37,7 @@ public record RunnerSettings(
         };
     }
 
-    public Duration startTimeout() {
+    Duration startTimeout() {
         return Duration.ofMillis(startTimeoutMillis);
     }
 

@@ -45,7 +45,8 @@ class EntranceTest {
     private void open(Duration idle, Duration drain) throws IOException {
         var traffic = new TrafficThread(group.next());
         var metrics = new AppMetrics(new PrometheusRegistry());
-        apps = new HostedApps(DemoApp.on("box-1", traffic, metrics), new Patience(idle, drain), traffic, null, metrics);
+        apps = new HostedApps(
+                DemoApp.on("box-1", traffic, metrics), new Patience(LONG, idle, drain, LONG), traffic, null, metrics);
         port = Relay.toApps(group, Limits.BOX, new Entrance(tenure::gate, apps, traffic, metrics, MAX_REQUESTS))
                 .listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .getPort();

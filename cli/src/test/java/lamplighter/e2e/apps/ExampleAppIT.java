@@ -15,9 +15,12 @@ import lamplighter.e2e.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The ways to name an app, each as the manual gives it. */
 @Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
 class ExampleAppIT {
     @TempDir
     Path dir;

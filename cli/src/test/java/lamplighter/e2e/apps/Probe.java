@@ -17,9 +17,9 @@ import lamplighter.e2e.Cluster;
 
 /** The test app in {@code apps/probe.py}, and its own record of when each of its processes ran. */
 final class Probe {
-    static final Path EXAMPLE = Path.of(System.getProperty("lamplighter.launcher"))
-            .resolve("../../examples/counter-app")
-            .normalize();
+    static final Path ROOT =
+            Path.of(System.getProperty("lamplighter.launcher")).resolve("../..").normalize();
+    static final Path EXAMPLE = ROOT.resolve("examples/counter-app");
 
     /** The system's own Python comes first: other users may run it, and it is no slow shim. */
     static final String PATH = "--app-env=PATH=/usr/bin:" + System.getenv("PATH");

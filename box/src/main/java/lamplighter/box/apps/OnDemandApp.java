@@ -19,17 +19,17 @@ import lamplighter.transport.http.Upstream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An app that is a real program, woken by its first request. It has at most one run at a time.
+ * An app with a port of its own, woken by its first request. It has at most one run at a time.
  *
  * <pre>
  * ASLEEP  -> WAKING   a request, unless it is backing off after a failure
  * WAKING  -> AWAKE    it accepts a connection; the requests that waited go in
  * AWAKE   -> WAKING   it accepted none, so it is given a moment to do so again
  * any     -> ENDING   told to stop, killed, or too slow to listen
- * any     -> ASLEEP   the guard confirms that it is gone
+ * any     -> ASLEEP   it is confirmed gone
  * </pre>
  */
-public final class ProcessApp implements App, Runner.Listener {
+public final class OnDemandApp implements App, Runner.Listener {
     static final String APP_FAILED = "app-failed";
 
     private static final System.Logger LOG = System.getLogger("lamplighter.app");
@@ -44,6 +44,7 @@ public final class ProcessApp implements App, Runner.Listener {
     }
 
     private final Launcher launcher;
+    private final Duration startTimeout;
     private final TrafficThread traffic;
     private final AppMetrics metrics;
     private final Tenure tenure;
@@ -59,23 +60,23 @@ public final class ProcessApp implements App, Runner.Listener {
     private @Nullable String failure;
     private Timer giveUp = Timer.NONE;
 
-    private ProcessApp(
-            Launcher launcher,
-            TrafficThread traffic,
-            AppMetrics metrics,
-            Tenure tenure,
-            String name,
-            Runnable changed) {
-        this.launcher = launcher;
-        this.traffic = traffic;
-        this.metrics = metrics;
+    private OnDemandApp(Host host, Tenure tenure, String name, Runnable changed) {
+        launcher = host.launcher();
+        startTimeout = host.startTimeout();
+        traffic = host.traffic();
+        metrics = host.metrics();
         this.tenure = tenure;
         this.name = name;
         this.changed = changed;
     }
 
-    public static App.Factory using(Launcher launcher, TrafficThread traffic, AppMetrics metrics) {
-        return (tenure, name, changed) -> new ProcessApp(launcher, traffic, metrics, tenure, name, changed);
+    /** What all the apps of one box share. */
+    public record Host(Launcher launcher, Duration startTimeout, TrafficThread traffic, AppMetrics metrics)
+            implements App.Factory {
+        @Override
+        public App create(Tenure tenure, String name, Runnable changed) {
+            return new OnDemandApp(this, tenure, name, changed);
+        }
     }
 
     @Override
@@ -106,7 +107,7 @@ public final class ProcessApp implements App, Runner.Listener {
         run = launched.getAsInt();
         startedAt = traffic.now();
         hasListened = false;
-        awaitListening(launcher.startTimeout());
+        awaitListening(startTimeout);
         changed.run();
     }
 

@@ -1,0 +1,50 @@
+package lamplighter.box;
+
+import java.net.InetSocketAddress;
+import java.time.Clock;
+import java.util.Objects;
+import lamplighter.box.apps.Patience;
+import lamplighter.node.HostPort;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.s3.S3Config;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every box needs, however it is started. A bad value is an {@link IllegalArgumentException}.
+ *
+ * @param advertise null for the address that {@code listen} is bound to
+ */
+public record AgentSettings(
+        String name,
+        String pool,
+        double weight,
+        HostPort listen,
+        @Nullable HostPort advertise,
+        S3Config bucket,
+        Clock wallClock,
+        Patience patience,
+        int maxRequests) {
+
+    /** A request holds 256 KiB at worst: its headers, and a buffer in each direction. */
+    public static final int DEFAULT_MAX_REQUESTS =
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 18, 16, 16_384);
+
+    public AgentSettings {
+        var _ = new Profile(name, pool, "", "", weight, "");
+        if (advertise == null && listen.resolve().getAddress().isAnyLocalAddress()) {
+            throw new IllegalArgumentException("Edges cannot connect to " + listen + ": add --advertise HOST:PORT");
+        }
+        if (advertise != null && advertise.port() == 0) {
+            throw new IllegalArgumentException("--advertise needs a port other than 0");
+        }
+        if (maxRequests < 1) {
+            throw new IllegalArgumentException("--max-requests must be more than zero");
+        }
+    }
+
+    Profile profile(InetSocketAddress bound, String key) {
+        HostPort address = advertise != null ? advertise : new HostPort(listen.host(), bound.getPort());
+        String version = AgentSettings.class.getPackage().getImplementationVersion();
+        return new Profile(name, pool, address.toString(), key, weight, Objects.requireNonNullElse(version, "dev"));
+    }
+}

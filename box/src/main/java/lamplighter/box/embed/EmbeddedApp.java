@@ -1,0 +1,26 @@
+package lamplighter.box.embed;
+
+import com.sun.net.httpserver.HttpHandler;
+
+/**
+ * One app while it is awake on this box. {@link #handle} gets each request that the box admitted, on a virtual thread
+ * of its own, and the reply leaves the box only while the lease is running.
+ */
+@FunctionalInterface
+public interface EmbeddedApp extends HttpHandler {
+    /**
+     * Called once, after every handler has returned: the app has been idle, is moving to another box, or was lost. In a
+     * planned move it may still commit here, and the next owner waits until this returns, so end all of the app's work.
+     */
+    default void close() {}
+
+    /** Wakes apps. */
+    @FunctionalInterface
+    interface Factory {
+        /**
+         * Called at the first request for an app that this box owns and that is not awake. If it throws, requests are
+         * refused for a growing pause.
+         */
+        EmbeddedApp open(Ownership ownership) throws Exception;
+    }
+}

@@ -1,0 +1,208 @@
+package lamplighter.box.embed;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import lamplighter.box.Agent;
+import lamplighter.box.AgentSettings;
+import lamplighter.box.apps.OnDemandApp;
+import lamplighter.box.apps.Patience;
+import lamplighter.box.apps.TrafficThread;
+import lamplighter.node.HostPort;
+import lamplighter.node.admin.AdminServer;
+import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Location;
+import lamplighter.s3.S3Config;
+import lamplighter.transport.EventLoops;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A box inside your own program. It joins the fleet, beats, takes its share of the apps, and hands the edges' requests
+ * to your code, exactly as {@code lamplighter box} would. Every method may be called from any thread.
+ *
+ * {@snippet :
+ * try (var box = EmbeddedBox.builder("s3://fleet", "box-1", "east")
+ *         .listen("10.0.0.5:7000")
+ *         .start(ownership -> exchange -> exchange.sendResponseHeaders(204, -1))) {
+ *     awaitShutdown();
+ * }
+ * }
+ *
+ * <p>There is no guard: nothing stops your threads when the lease lapses. No request reaches them and no reply leaves,
+ * but their other effects must be fenced, by {@link Ownership#commit} or by {@link Ownership#generation}.
+ */
+public final class EmbeddedBox implements AutoCloseable {
+    private final EventLoopGroup loops;
+    private final Agent agent;
+    private final @Nullable AdminServer admin;
+    private boolean closed;
+
+    /**
+     * A live box of the fleet.
+     *
+     * @param incarnation tells this life of the box from earlier and later ones
+     * @param state such as {@code serving} or {@code draining}
+     */
+    public record Member(String box, String incarnation, String pool, String state) {}
+
+    private EmbeddedBox(EventLoopGroup loops, Agent agent, @Nullable AdminServer admin) {
+        this.loops = loops;
+        this.agent = agent;
+        this.admin = admin;
+    }
+
+    /**
+     * Credentials and region come from the usual AWS variables and files.
+     *
+     * @param bucket {@code s3://NAME[/PREFIX]}, prepared with {@code lamplighter init}
+     * @param name unique in the fleet, and the same after a restart
+     */
+    public static Builder builder(String bucket, String name, String pool) {
+        return new Builder(Location.parse(bucket), name, pool);
+    }
+
+    /** This box's own view of the fleet; empty until it has read the roster. A box that was declared dead is absent. */
+    public List<Member> members() {
+        return agent.roster().members().stream()
+                .map(m -> new Member(
+                        m.box(), m.incarnation(), m.profile().pool(), m.state().text()))
+                .toList();
+    }
+
+    /** Whether the box may serve at this instant. */
+    public boolean leaseRunning() {
+        return agent.gate().leaseRunning();
+    }
+
+    /** While it is unhealthy, the box asks for its apps to be moved. The reason appears in its log. */
+    public void setHealthy(boolean healthy, String why) {
+        agent.setHealthy(healthy, why);
+    }
+
+    /** Hands every app over to other boxes and leaves the fleet. It gives up after about a minute. */
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            agent.drain().join();
+            release();
+        }
+    }
+
+    private void release() {
+        agent.close();
+        if (admin != null) {
+            admin.close();
+        }
+        var _ = loops.shutdownGracefully(0, 1, SECONDS);
+    }
+
+    /** The options of {@code lamplighter box} that apply, with the same defaults. Bad values throw {@link IllegalArgumentException}. */
+    public static final class Builder {
+        private final Location bucket;
+        private final String name;
+        private final String pool;
+        private @Nullable URI endpoint;
+        private HostPort listen = new HostPort("127.0.0.1", 0);
+        private @Nullable HostPort advertise;
+        private @Nullable AdminServer admin;
+        private double weight = 1;
+        private Duration idleTimeout = Patience.DEFAULT.idle();
+        private Duration drainTimeout = Patience.DEFAULT.drain();
+
+        private Builder(Location bucket, String name, String pool) {
+            this.bucket = bucket;
+            this.name = name;
+            this.pool = pool;
+        }
+
+        /** The store's URL, unless it is AWS. */
+        public Builder endpoint(String url) {
+            endpoint = AwsEnvironment.parseEndpoint(url);
+            return this;
+        }
+
+        /** Where edges connect, as {@code HOST:PORT}. By default a free port on loopback. */
+        public Builder listen(String address) {
+            listen = HostPort.parse(address);
+            return this;
+        }
+
+        /** That address as edges see it, if it differs. */
+        public Builder advertise(String address) {
+            advertise = HostPort.parse(address);
+            return this;
+        }
+
+        /** Serves health checks, metrics and a box's admin API. Off loopback, all but the checks need the token. */
+        public Builder admin(String address, @Nullable String token) {
+            admin = new AdminServer(HostPort.parse(address).resolve(), token);
+            return this;
+        }
+
+        /** This box's share of the apps, relative to the others. */
+        public Builder weight(double share) {
+            weight = share;
+            return this;
+        }
+
+        /** An app without requests for this long is closed. */
+        public Builder idleTimeout(Duration timeout) {
+            idleTimeout = timeout;
+            return this;
+        }
+
+        /** How long requests may take to finish when their app moves. */
+        public Builder drainTimeout(Duration timeout) {
+            drainTimeout = timeout;
+            return this;
+        }
+
+        /**
+         * Opens the ports and returns. The box joins in the background, and keeps trying while the bucket is away.
+         *
+         * @throws IOException if a port cannot be opened
+         */
+        public EmbeddedBox start(EmbeddedApp.Factory apps) throws IOException {
+            var patience = new Patience(Patience.DEFAULT.start(), idleTimeout, drainTimeout, Patience.DEFAULT.stop());
+            S3Config s3 = new AwsEnvironment(System.getenv()).config(bucket, endpoint, false);
+            var settings = new AgentSettings(
+                    name,
+                    pool,
+                    weight,
+                    listen,
+                    advertise,
+                    s3,
+                    Clock.systemUTC(),
+                    patience,
+                    AgentSettings.DEFAULT_MAX_REQUESTS);
+            EventLoopGroup loops = EventLoops.create("traffic", 1);
+            var traffic = new TrafficThread(loops.next());
+            var agent = new Agent(
+                    settings,
+                    traffic,
+                    null,
+                    (metrics, gate) -> new OnDemandApp.Host(
+                            new InProcessLauncher(apps, gate, traffic, patience.stop()),
+                            patience.start(),
+                            traffic,
+                            metrics));
+            var box = new EmbeddedBox(loops, agent, admin);
+            try {
+                if (admin != null) {
+                    agent.serveAdmin(admin);
+                }
+            } catch (IOException e) {
+                box.release();
+                throw e;
+            }
+            agent.start();
+            return box;
+        }
+    }
+}

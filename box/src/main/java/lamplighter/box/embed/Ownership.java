@@ -1,0 +1,82 @@
+package lamplighter.box.embed;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.box.Gate;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.ownership.Tenure;
+
+/** This box's ownership of one app, from {@link EmbeddedApp.Factory#open} to {@link EmbeddedApp#close}. Thread-safe. */
+public final class Ownership {
+    /** The most that {@link #commit} takes. */
+    public static final int MAX_STATE_BYTES = Binding.MAX_STATE_BYTES;
+
+    private final String app;
+    private final Tenure tenure;
+    private final Gate gate;
+    private volatile boolean ended;
+
+    /** What became of a commit. */
+    public enum Commit {
+        /** In the bucket: every later owner starts from it. */
+        SAVED,
+        /** The ownership is over, and the commit will never land. */
+        FENCED,
+        /** Not known to be saved. It may still land, but never after a later commit. */
+        UNKNOWN
+    }
+
+    Ownership(String app, Tenure tenure, Gate gate) {
+        this.app = app;
+        this.tenure = tenure;
+        this.gate = gate;
+    }
+
+    /** The app's name. */
+    public String app() {
+        return app;
+    }
+
+    /** Higher for each later owner. Give it to your own storage, so that it can refuse a former owner's writes. */
+    public long generation() {
+        return tenure.generation();
+    }
+
+    /** Whether the box owns the app and its lease is running. A pause can outdate the answer; only a commit is proof. */
+    public boolean isHeld() {
+        return !ended && gate.mayReply(tenure);
+    }
+
+    /** The last saved state, from whichever box; empty before the first commit. It costs no bucket request. */
+    public Optional<byte[]> state() {
+        return Optional.ofNullable(tenure.state(app)).map(byte[]::clone);
+    }
+
+    /**
+     * Replaces the state, and waits up to about 20 s for the outcome. Of commits that wait together, the latest wins.
+     *
+     * @throws IllegalArgumentException if the state is larger than {@link #MAX_STATE_BYTES}
+     */
+    public Commit commit(byte[] state) {
+        if (state.length > MAX_STATE_BYTES) {
+            throw new IllegalArgumentException("a state of " + state.length + " bytes is over " + MAX_STATE_BYTES);
+        }
+        var outcome = new CompletableFuture<Tenure.Commit>();
+        // Under the lock, so that it is queued before any commit of the app's next run.
+        synchronized (this) {
+            if (ended) {
+                return Commit.FENCED;
+            }
+            tenure.commit(app, state.clone(), outcome::complete);
+        }
+        return switch (outcome.join()) {
+            case SAVED -> Commit.SAVED;
+            case FENCED -> Commit.FENCED;
+            case UNKNOWN -> Commit.UNKNOWN;
+        };
+    }
+
+    synchronized void end() {
+        ended = true;
+    }
+}
