@@ -41,22 +41,36 @@ final class Demand {
         fresh.add(slot);
     }
 
+    /** Tells the heir of every wanted slot, if it has not been told lately. */
     void passOn(Roster roster) {
         LocalTick now = context.now();
         for (Iterator<Integer> slots = fresh.iterator(); slots.hasNext(); slots.remove()) {
             wants.computeIfAbsent(slots.next(), _ -> new Want()).asked = now;
         }
         wants.values().removeIf(want -> want.asked.plus(REMEMBERED).isBefore(now));
-        wants.forEach((slot, want) -> {
-            Routes.Route route = routes.get(slot);
-            Contact heir = route != null && route.hasHolder() ? null : fleet.contact(roster.heir(slot));
-            if (heir != null
-                    && (!heir.equals(want.toldWhom)
-                            || want.told.plus(TELL_AGAIN).isBefore(now))) {
-                want.told = now;
-                heir.want(slot, roster.epoch());
-            }
-            want.toldWhom = heir;
-        });
+        wants.forEach((slot, want) -> tell(slot, want, roster, now));
+    }
+
+    /** The slot's route has changed. If it was released, its heir must hear of that at once. */
+    void passOn(int slot, Roster roster) {
+        LocalTick now = context.now();
+        if (fresh.remove(slot)) {
+            wants.computeIfAbsent(slot, _ -> new Want()).asked = now;
+        }
+        Want want = wants.get(slot);
+        if (want != null) {
+            tell(slot, want, roster, now);
+        }
+    }
+
+    private void tell(int slot, Want want, Roster roster, LocalTick now) {
+        Routes.Route route = routes.get(slot);
+        Contact heir = route != null && route.hasHolder() ? null : fleet.contact(roster.heir(slot));
+        if (heir != null
+                && (!heir.equals(want.toldWhom) || want.told.plus(TELL_AGAIN).isBefore(now))) {
+            want.told = now;
+            heir.want(slot, roster.epoch());
+        }
+        want.toldWhom = heir;
     }
 }

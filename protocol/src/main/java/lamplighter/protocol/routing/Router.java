@@ -83,10 +83,7 @@ public final class Router {
             listener.catalogChanged();
             reviewSoon();
         });
-        routes = new Routes(slot -> {
-            listener.changed(slot);
-            reviewSoon();
-        });
+        routes = new Routes(this::routeChanged);
         String run = profile.name() + "/" + context.uniqueId();
         var hearing = new Hearing();
         fleet = new Fleet(
@@ -246,8 +243,17 @@ public final class Router {
         if (follower.unanswered().compareTo(BUCKET_AWAY) > 0) {
             holdForBucketUntil = context.now().plus(BOXES_RESUME);
         }
-        review();
+        waiters.review();
+        if (published) {
+            demand.passOn(roster());
+        }
         context.after(TICK, this::tick);
+    }
+
+    private void routeChanged(int slot) {
+        listener.changed(slot);
+        demand.passOn(slot, roster());
+        reviewSoon();
     }
 
     private void reviewSoon() {
@@ -255,15 +261,8 @@ public final class Router {
             reviewQueued = true;
             context.after(GATHER, () -> {
                 reviewQueued = false;
-                review();
+                waiters.review();
             });
-        }
-    }
-
-    private void review() {
-        waiters.review();
-        if (published) {
-            demand.passOn(roster());
         }
     }
 

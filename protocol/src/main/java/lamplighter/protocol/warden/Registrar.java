@@ -8,6 +8,7 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.placement.Placement;
 import lamplighter.protocol.roster.Change;
@@ -61,7 +62,7 @@ final class Registrar {
         archivist = new Archivist(context);
         epochSince = context.now();
         admissions = follower.roster().admissions();
-        lastJoin = follower.roster().members().isEmpty() ? context.now() : LocalTick.LONG_AGO;
+        lastJoin = context.now();
     }
 
     /** Whether the last write of the roster was this warden's. */
@@ -123,7 +124,10 @@ final class Registrar {
             return false;
         }
         settlingSince = settlingSince == null ? context.now() : settlingSince;
-        boolean joining = next.admissions() != admissions || !context.elapsed(lastJoin, JOINS_SETTLED);
+        boolean joining = next.admissions() != admissions
+                || watch.sightings().stream()
+                        .anyMatch(sighting -> sighting.signal == Beat.JOINING && watch.member(sighting.box) == null)
+                || !context.elapsed(lastJoin, JOINS_SETTLED);
         return joining && !context.elapsed(settlingSince, LONGEST_SETTLING);
     }
 
