@@ -10,11 +10,17 @@ public final class Climate {
     private static final double WEIGHT_OF_NEWEST = 0.25;
     private static final Duration LEAST_RESEND = Duration.ofMillis(500);
     private static final Duration LONGEST_SAMPLE = Duration.ofMillis(2500);
-    private static final Duration THROTTLE_MEMORY = Duration.ofSeconds(30);
+    /** Throttling that is over sooner is a burst, which retries absorb. Longer leases would only slow the next failover. */
+    private static final Duration SUSTAINED = Duration.ofSeconds(2);
+
+    private static final Duration SHORTEST_MEMORY = Duration.ofSeconds(8);
+    private static final Duration LONGEST_MEMORY = Duration.ofSeconds(30);
 
     private double latencyNanos = 50e6;
     private double throttledShare;
-    private LocalTick throttledAt = LocalTick.LONG_AGO;
+    private LocalTick spellBegan = LocalTick.LONG_AGO;
+    private LocalTick spellEnds = LocalTick.LONG_AGO;
+    private LocalTick throttlingUntil = LocalTick.LONG_AGO;
     private @Nullable Failure lastFailure;
 
     public void answered(Duration latency) {
@@ -28,9 +34,22 @@ public final class Climate {
         if (failure.kind() == Failure.Kind.THROTTLED) {
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
             if (throttledShare > 0.3) { // One stray refusal is no brown-out.
-                throttledAt = now;
+                noteThrottling(now);
             }
         }
+    }
+
+    /** The longer a spell has lasted, the longer it is remembered. */
+    private void noteThrottling(LocalTick now) {
+        if (!now.isBefore(spellEnds)) {
+            spellBegan = now;
+        }
+        Duration lasted = now.since(spellBegan);
+        Duration memory = Spans.min(LONGEST_MEMORY, Spans.max(SHORTEST_MEMORY, lasted.multipliedBy(2)));
+        if (lasted.compareTo(SUSTAINED) >= 0) {
+            throttlingUntil = now.plus(memory);
+        }
+        spellEnds = throttlingUntil.orLater(now).plus(SHORTEST_MEMORY);
     }
 
     public Duration latency() {
@@ -43,7 +62,7 @@ public final class Climate {
     }
 
     public boolean throttling(LocalTick now) {
-        return now.isBefore(throttledAt.plus(THROTTLE_MEMORY));
+        return now.isBefore(throttlingUntil);
     }
 
     /** Why the latest call failed, or null if it was answered. */
