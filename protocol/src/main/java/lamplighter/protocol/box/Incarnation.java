@@ -78,6 +78,7 @@ final class Incarnation {
     private volatile @Nullable Holdings holdings;
     private @Nullable LocalTick lapsedAt;
     private LocalTick runningSince = LocalTick.LONG_AGO;
+    private LocalTick inVainSince = LocalTick.LONG_AGO;
     private Scheduler.Timer settled = Scheduler.Timer.NONE;
 
     Incarnation(
@@ -193,7 +194,21 @@ final class Incarnation {
         }
     }
 
+    /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. */
+    private boolean beatsInVain() {
+        boolean landing = !context.elapsed(heart.grace().lastLanded(), Timings.LONGEST_LEASE.dividedBy(2));
+        inVainSince = self == null || lease.isRunning() || !landing ? context.now() : inVainSince;
+        return inVainSince.plus(Timings.LONGEST_LEASE).isBefore(heart.grace().lastLanded());
+    }
+
     private @Nullable String complaint() {
+        if (beatsInVain()) {
+            String why = "its beats get through, and its reads of the roster do not";
+            if (!requireNonNull(holdings).all().isEmpty()) { // With frozen apps it can hand nothing over.
+                context.scheduler().execute(() -> agent.died(why));
+            }
+            return why;
+        }
         boolean stuck = holdings != null
                 && holdings.isStuck()
                 && lease.isRunning()

@@ -51,6 +51,10 @@ public final class Grace {
         return nanos >= needed.toNanos();
     }
 
+    public LocalTick lastLanded() {
+        return lastLanded;
+    }
+
     /** When a beat last got through after a long struggle. */
     public LocalTick lastOutage() {
         return lastOutage;

@@ -32,7 +32,7 @@ public final class NameClaim {
     private static final Duration COLLECTION = Duration.ofSeconds(15);
 
     private static final Duration SHORT_LIFE = Duration.ofMinutes(5);
-    private static final int FOLLOWS_KEPT = 4;
+    private static final int FOLLOWS_KEPT = 32;
 
     private final Context context;
     private final String box;
@@ -73,7 +73,9 @@ public final class NameClaim {
             vacate(found.tag(), List.of(), 0);
         } else if (beat != null && (beat.state() == BoxState.SEALED || (beat.isSealed() && over))) {
             var follows = new ArrayList<>(List.of(beat.incarnation()));
-            follows.addAll(beat.follows());
+            if (beat.admitted() == 0) { // Otherwise its own predecessors have left the roster already.
+                follows.addAll(beat.follows());
+            }
             vacate(found.tag(), follows, strikesAfter(beat));
         } else if (beat != null && !beat.isSealed() && ownPast.contains(beat.incarnation())) {
             OwnSeal.seal(

@@ -13,9 +13,14 @@ import lamplighter.protocol.time.StoreTime;
  * @param since when this node first saw the version
  */
 public record Silence(ETag tag, StoreTime stamped, LocalTick since) {
+    /** The most by which rounding and front ends that disagree can make the stamps understate an age. */
+    private static final Duration STAMP_ERROR = Duration.ofSeconds(3);
+
     public boolean outlasts(Duration lease, StoreTime storeNow, LocalTick now) {
         boolean stampsAgree = storeNow.since(stamped).compareTo(lease) >= 0;
         boolean watched = since.plus(lease).isBefore(now);
-        return stampsAgree && watched;
+        // Stamps that lag this far behind the watch show a step back of the store's clock, which is added to their age.
+        boolean clockSteppedBack = since.plus(lease).plus(STAMP_ERROR).isBefore(now);
+        return (stampsAgree || clockSteppedBack) && watched;
     }
 }

@@ -40,6 +40,8 @@ public final class RosterFollower {
     private @Nullable ETag tag;
     private boolean formatChecked;
     private boolean haltSent;
+    private String proposed = "";
+    private boolean keptHere;
     private StoreTime modified = new StoreTime(0);
     private StoreTime storeNow = new StoreTime(0);
     private LocalTick revisedAt;
@@ -76,9 +78,14 @@ public final class RosterFollower {
         return storeNow;
     }
 
-    /** How long the roster had gone unwritten when it was last read, by the store's stamps or by our own watching. */
+    /** How long no warden had written the roster when it was last read, by the store's stamps or by our own watching. */
     public Duration age() {
         return Spans.max(storeNow.since(modified), answeredAt.since(revisedAt));
+    }
+
+    /** Whether the last warden to write the roster was this node. */
+    public boolean isKeptHere() {
+        return keptHere;
     }
 
     /** For how long a read has been going unanswered. */
@@ -133,6 +140,7 @@ public final class RosterFollower {
 
     /** As above, for a successor of {@link #head}. */
     public void propose(RosterHead next, Consumer<Boolean> landed) {
+        proposed = next.writes().getLast();
         Pursuit.start(context, new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next)), outcome -> {
             if (outcome instanceof Pursuit.Landed(ETag newTag, StoreTime now)) {
                 if (damage == null && next.revision() > requireNonNull(head).revision()) {
@@ -255,10 +263,13 @@ public final class RosterFollower {
 
     private void adopt(RosterHead read, Roster next, ETag newTag, StoreTime at) {
         boolean news = next.epoch() != roster.epoch() || damage != null;
+        if (head == null || damage != null || read.showsWardenSince(head)) {
+            modified = at;
+            revisedAt = context.now();
+            keptHere = read.writes().getLast().equals(proposed);
+        }
         head = read;
         tag = newTag;
-        modified = at;
-        revisedAt = context.now();
         roster = next;
         damage = null;
         if (news) {

@@ -116,6 +116,15 @@ public record RosterHead(
                                 || writes.get(writes.size() - 1 - (int) ahead).equals(other.writes.getLast()));
     }
 
+    /** Whether any write since was a warden's. Operators' do not count, or a busy one would hide the wardens' death. */
+    boolean showsWardenSince(RosterHead earlier) {
+        long changes = epoch - earlier.epoch;
+        return revision - earlier.revision != changes
+                || changes >= steps.size()
+                || steps.subList(steps.size() - (int) changes, steps.size()).stream()
+                        .anyMatch(step -> step.change().left() != null);
+    }
+
     private List<String> writesWith(String write) {
         var recent = new ArrayList<>(writes.subList(Math.max(0, writes.size() + 1 - WRITES_KEPT), writes.size()));
         recent.add(write);

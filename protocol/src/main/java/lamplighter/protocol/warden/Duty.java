@@ -29,6 +29,9 @@ public final class Duty {
     /** After an outage the roster looks old to everyone. The wardens get this long to show that they are back. */
     private static final Duration AFTER_OUTAGE = Duration.ofSeconds(3);
 
+    /** So few can all stand for election at once, and need not wait. */
+    private static final int SMALL_FLEET = 50;
+
     private static final Duration EMPTY_ROSTER_SILENT = Duration.ofSeconds(2);
 
     private final Scope scope;
@@ -75,13 +78,13 @@ public final class Duty {
             volunteeredAt = rank >= 0 ? LocalTick.LONG_AGO : volunteeredAt;
         }
 
-        if (rank < 0 && shift != null && shift.wroteLast() && !context.elapsed(volunteeredAt, VOLUNTEERS_TERM)) {
+        if (rank < 0 && follower.isKeptHere() && !volunteeredAt.equals(LocalTick.LONG_AGO)) {
             volunteeredAt = context.now();
         }
         if (rank >= 0) {
             work(rank);
         } else if (!context.elapsed(volunteeredAt, VOLUNTEERS_TERM)) {
-            work(Wardens.COUNT);
+            work(follower.isKeptHere() ? 0 : Wardens.COUNT);
         } else {
             rest();
             volunteerIfSilent(roster);
@@ -99,9 +102,7 @@ public final class Duty {
         if (shift == null) {
             context.report(
                     Event.WARDEN_ON_DUTY,
-                    atRank < Wardens.COUNT
-                            ? "on warden duty, at rank " + atRank
-                            : "on warden duty, since the wardens are silent");
+                    rank >= 0 ? "on warden duty, at rank " + atRank : "on warden duty, since the wardens are silent");
             shift = new Shift(context, follower, box, heart.grace(), withdrawals, edgesExist);
             heart.onDuty(true);
         }
@@ -122,11 +123,15 @@ public final class Duty {
         RosterHead head = requireNonNull(follower.head());
         Duration patience = roster.members().isEmpty() ? EMPTY_ROSTER_SILENT : Timings.WARDENS_SILENT;
         boolean neverKept = head.revision() == head.floor() + 1;
-        boolean silent = neverKept || follower.age().compareTo(patience) > 0;
+        boolean keptByPredecessor = follower.isKeptHere()
+                && roster.members().stream()
+                        .noneMatch(member -> member.incarnation().equals(incarnation));
+        boolean silent = neverKept || keptByPredecessor || follower.age().compareTo(patience) > 0;
         if (silent
                 && !volunteering
                 && heart.hasBeaten()
-                && context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE)) {
+                && (roster.members().size() <= SMALL_FLEET
+                        || context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE))) {
             volunteering = true;
             follower.propose(head.pulsed(context.uniqueId()), scope.whileOpen((Boolean landed) -> {
                 volunteering = false;

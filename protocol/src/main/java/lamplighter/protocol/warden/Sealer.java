@@ -22,6 +22,9 @@ final class Sealer {
     /** A beat whose signal stays at odds with the roster is read again no more often than this. */
     private static final Duration REREAD = Duration.ofSeconds(3);
 
+    /** A beat that has stood for this long is read, since it may state a shorter lease than today's. */
+    private static final Duration READ_SILENT = Duration.ofSeconds(8);
+
     private final Context context;
     private final Watch watch;
     private final Grace grace;
@@ -42,7 +45,7 @@ final class Sealer {
      */
     LocalTick review(Timings timings, Duration deference) {
         LocalTick now = context.now();
-        Duration usualLease = timings.lease();
+        Duration usualLease = Spans.min(timings.lease(), READ_SILENT);
         LocalTick next = now.plus(usualLease);
         for (Sighting sighting : watch.sightings()) {
             if (sighting.busy) {

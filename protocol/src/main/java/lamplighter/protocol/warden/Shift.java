@@ -24,6 +24,7 @@ final class Shift {
     private final Watch watch;
     private final Sealer sealer;
     private final Registrar registrar;
+    private final Logbook logbook;
     private int rank;
     private boolean swept;
     private boolean reviewQueued;
@@ -42,6 +43,7 @@ final class Shift {
         watch = new Watch(context, follower, this::reviewSoon);
         sealer = new Sealer(context, watch, grace, withdrawals, self);
         registrar = new Registrar(scope, follower, watch, edgesExist, this::reviewSoon);
+        logbook = new Logbook(context, watch);
         context.scheduler().execute(this::sweep);
     }
 
@@ -73,8 +75,12 @@ final class Shift {
         LocalTick began = context.now();
         follower.poll();
         watch.sweep(() -> {
+            if (!swept) {
+                logbook.inherit();
+            }
             swept = true;
             if (leads()) {
+                logbook.keep();
                 Collector.collect(context, watch);
             }
             context.at(began.plus(leads() ? LEADERS_SWEEP : BACKUPS_SWEEP), this::sweep);

@@ -45,6 +45,9 @@ final class DamageStopsServing extends Checker {
         if (epoch < before) {
             throw broken("%s went back from epoch %d to %d".formatted(agent.machine(), before, epoch));
         } else if (epoch > before) {
+            if (agent.box().roster().floor() > before) { // It has taken up a recovered roster.
+                betrayedAt.remove(agent);
+            }
             epochs.put(agent, epoch);
         }
         Long since = betrayedAt.isEmpty() ? null : betrayedAt.get(agent);
@@ -53,10 +56,5 @@ final class DamageStopsServing extends Checker {
                 && !agent.wouldServe().isEmpty()) {
             throw broken(agent.machine() + " still serves, long after the roster went backwards");
         }
-    }
-
-    @Override
-    public void recovering(boolean done) {
-        betrayedAt.clear();
     }
 }

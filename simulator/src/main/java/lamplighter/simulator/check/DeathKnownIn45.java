@@ -15,11 +15,16 @@ import lamplighter.simulator.fleet.Yard;
 /**
  * Every box that can reach the bucket knows of a death within 45 s of the last stored beat; or, where that is later,
  * within 15 s of the bucket's return to it.
+ *
+ * <p>Nobody may seal a beat without having watched it for a whole lease. So a lease above 8 s lengthens the 15 s by as
+ * much, and an agent that has just started has 45 s from its own first beat.
  */
 final class DeathKnownIn45 extends Checker {
     private static final Duration SWEEP = Duration.ofMillis(250);
     private static final long DEADLINE = 45 * SECOND - SWEEP.toNanos();
     private static final long AFTER_RETURN = 15 * SECOND - SWEEP.toNanos();
+
+    private static final long BEYOND_A_WATCH = AFTER_RETURN - 8 * SECOND;
 
     private record Admitted(Member member, Life life) {}
 
@@ -46,7 +51,11 @@ final class DeathKnownIn45 extends Checker {
 
     private boolean isKnownToAll(Admitted silent) {
         long silence = now() - silent.life.lastBeatAt();
-        if (silence < DEADLINE || now() - ledger.soundSince() < AFTER_RETURN) {
+        if (silence < DEADLINE) {
+            return false;
+        }
+        long afterReturn = Math.max(AFTER_RETURN, silent.life.lastBeat().lease().toNanos() + BEYOND_A_WATCH);
+        if (now() - ledger.soundSince() < afterReturn) {
             return false;
         }
         boolean believed = lists(ledger.roster(), silent.member);
@@ -54,7 +63,7 @@ final class DeathKnownIn45 extends Checker {
             if (box.process().isAlive() && lists(box.agent().box().roster(), silent.member)) {
                 believed = true;
                 long inTouch = now() - box.inTouchSince();
-                if (inTouch >= AFTER_RETURN) {
+                if (inTouch >= afterReturn && now() - ledger.firstBeatOf(box.agent()) >= DEADLINE) {
                     missed.accept(
                             broken("%s counts %s as alive %s s after its last beat, and %s s after reaching the bucket"
                                     .formatted(box, silent.life, seconds(silence), seconds(inTouch))));

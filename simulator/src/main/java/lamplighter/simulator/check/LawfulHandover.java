@@ -24,7 +24,11 @@ final class LawfulHandover extends Checker {
         Owner from = before.owner();
         Owner to = after.owner();
         if (Objects.equals(from, to) && after.generation() == before.generation()) {
-            if (from != null && isFrom(writer, from) && CommitsKept.sameStates(before, after)) {
+            // A commit whose fate an operator's order has hidden is rightly written again.
+            if (from != null
+                    && before.order() == null
+                    && isFrom(writer, from)
+                    && CommitsKept.sameStates(before, after)) {
                 throw broken("%s rewrote slot %d and changed nothing: a renewal".formatted(writer, before.slot()));
             }
             return;

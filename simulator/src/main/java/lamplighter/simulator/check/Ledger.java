@@ -11,6 +11,7 @@ import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterHead;
+import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.Yard;
 import lamplighter.simulator.store.Shelf;
@@ -23,6 +24,7 @@ public final class Ledger implements Shelf.Watcher, Observer {
     private final Yard yard;
     private final List<History> readers = new ArrayList<>();
     private final Map<String, Life> lives = new HashMap<>();
+    private final Map<Agent, Long> firstBeats = new HashMap<>();
     private final Map<String, Beat> beats = new HashMap<>();
     private final List<@Nullable Binding> bindings = new ArrayList<>();
     private final TrueCatalog catalog;
@@ -51,6 +53,11 @@ public final class Ledger implements Shelf.Watcher, Observer {
 
     public @Nullable Life life(@Nullable String incarnation) {
         return lives.get(incarnation);
+    }
+
+    /** When the agent became a live box; in the future if it is still waiting for its name. */
+    long firstBeatOf(Agent agent) {
+        return firstBeats.getOrDefault(agent, Long.MAX_VALUE / 2);
     }
 
     public @Nullable Binding binding(int slot) {
@@ -141,6 +148,7 @@ public final class Ledger implements Shelf.Watcher, Observer {
         long now = yard.world().now();
         Life life = lives.get(after.incarnation());
         if (life == null && after.verdict() == null) {
+            firstBeats.putIfAbsent(yard.agentWithKey(after.profile().key()), now);
             lives.put(
                     after.incarnation(),
                     new Life(yard.agentWithKey(after.profile().key()), after, now));

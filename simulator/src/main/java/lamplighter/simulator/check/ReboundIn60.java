@@ -40,11 +40,11 @@ final class ReboundIn60 extends Checker {
     @Override
     public void rosterWritten(Roster before, Roster after) {
         before.drained().forEach(box -> lastDrained.put(box, now()));
-        int known = changedAt.length;
-        if (after.slots() > known) {
+        int known = before.slots();
+        if (after.slots() != known) {
             owners = Arrays.copyOf(owners, after.slots());
             changedAt = Arrays.copyOf(changedAt, after.slots());
-            Arrays.fill(changedAt, known, after.slots(), now());
+            Arrays.fill(changedAt, Math.min(known, after.slots()), after.slots(), now());
         }
     }
 
@@ -75,6 +75,7 @@ final class ReboundIn60 extends Checker {
         Life owner = owners[slot];
         for (BoxMachine box : yard.boxes()) {
             if (Math.max(box.inTouchSince(), box.willingSince()) <= overdue
+                    && ledger.firstBeatOf(box.agent()) <= overdue
                     && !ledger.roster().drained().contains(box.name())
                     && lastDrained.getOrDefault(box.name(), 0L) <= overdue) {
                 long since = Math.max(changedAt[slot], owner == null ? 0 : owner.lastBeatAt());

@@ -56,6 +56,8 @@ public enum Damage implements Fault {
     private static void recoverLater(Storm storm) {
         var operator = storm.yard.operator();
         operator.noteDamage();
+        // A bucket that has forgotten what it issued has only its clock to go by, so recover assumes a sound one.
+        storm.yard.store().shelf().mendClock();
         storm.later(storm.spell(2, 90), () -> operator.recover(command -> OperatorAct.meddle(storm, command)));
     }
 }

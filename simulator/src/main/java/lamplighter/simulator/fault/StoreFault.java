@@ -34,8 +34,10 @@ public enum StoreFault implements Fault {
             case CHOKE ->
                 store.throttle(
                         storm.named(dice.between(1, 2 * storm.yard.boxes().size())), storm.spell(2, 90));
-            case CLOCK_STEP ->
-                store.shelf().stepClock(storm.named(dice.seconds(1, 600).multipliedBy(dice.nextBoolean() ? 1 : -1)));
+            case CLOCK_STEP -> {
+                boolean forward = dice.nextBoolean() || storm.ledger.isDamaged(); // See Damage.
+                store.shelf().stepClock(storm.named(dice.seconds(1, 600).multipliedBy(forward ? 1 : -1)));
+            }
             case MISHAPS ->
                 store.suffer(
                         storm.named(dice.oneOf(List.of(Mishap.values()))),

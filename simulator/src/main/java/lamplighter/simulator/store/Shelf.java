@@ -50,12 +50,14 @@ public final class Shelf {
     private final NavigableSet<String> keys = new TreeSet<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private long clockOffsetMillis;
+    private long highestOffsetMillis;
 
     Shelf(World world, Set<Oddity> oddities) {
         this.world = world;
         this.dice = world.forkDice();
         this.oddities = oddities;
         this.clockOffsetMillis = START_MILLIS + dice.nextInt(1000);
+        this.highestOffsetMillis = clockOffsetMillis;
     }
 
     public void watch(Watcher watcher) {
@@ -74,6 +76,12 @@ public final class Shelf {
 
     public void stepClock(Duration step) {
         clockOffsetMillis += step.toMillis();
+        highestOffsetMillis = Math.max(highestOffsetMillis, clockOffsetMillis);
+    }
+
+    /** Undoes every step back, so that the clock is later than any time that it has shown. */
+    public void mendClock() {
+        clockOffsetMillis = highestOffsetMillis;
     }
 
     public Map<String, StoredObject> backup() {
