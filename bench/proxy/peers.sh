@@ -67,9 +67,15 @@ caddy_config() {
     apps: {http: {servers: {bench: {listen: [$listen], automatic_https: {disable: true}, routes: .}}}}}'
 }
 
-# Traefik tries its routers one by one, so a router for each hostname would measure only that. It gets one for each
-# app instead, matched by suffix, and so looks no hostname up at all.
+# A router for each hostname, as Traefik's providers make them. It tries them one by one.
 traefik_config() {
+  traefik_suffix_config | jq --rawfile csv "$dir/hostnames.csv" '.http.routers = (
+    $csv | split("\n")[1:-1] | map(split(",") |
+      {key: (.[0] | split(".")[0]), value: {rule: "Host(`\(.[0])`)", service: .[1], middlewares: [.[1]]}}) | from_entries)'
+}
+
+# Traefik at its best: a router for each app, matched by suffix, so that it looks no hostname up at all.
+traefik_suffix_config() {
   jq -Rn --arg dir "$dir" '[inputs | split(" ") | {app: .[0], address: .[1], envelope: (.[2:] | join(" "))}] | {http: {
     routers: map({(.app): {rule: "HostRegexp(`\\.\(.app)\\.example$`)", service: .app, middlewares: [.app]}}) | add,
     middlewares: map({(.app): {headers: {customRequestHeaders: {"Lamplighter-Route": .envelope}}}}) | add,

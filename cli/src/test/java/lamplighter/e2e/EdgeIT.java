@@ -1,0 +1,179 @@
+package lamplighter.e2e;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The edge as a process, in front of real boxes. */
+class EdgeIT {
+    private static final String TOKEN = "secret";
+
+    @TempDir
+    Path dir;
+
+    @AutoClose("shutdownNow")
+    final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+
+    private HttpResponse<String> send(String method, String url, String header, String value, String body)
+            throws Exception {
+        var request = HttpRequest.newBuilder(URI.create("http://" + url))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .header(header, value)
+                .timeout(Cluster.PATIENCE);
+        return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private HttpResponse<String> write(Daemon edge, String method, String name, String body) throws Exception {
+        return send(method, edge.admin() + "/v1/hostnames/" + name, "Authorization", "Bearer " + TOKEN, body);
+    }
+
+    private static double metric(Daemon edge, String prefix) {
+        return edge.admin("/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    @Test
+    void hostnamesComeAndGoThroughTheApiAndSurviveADrain() throws Exception {
+        try (var cluster = Cluster.start(dir)) {
+            Map<String, Daemon> boxes = Map.of("a", cluster.box("a"), "b", cluster.box("b"));
+            Daemon edge = cluster.edge("e", "--admin-token", TOKEN);
+            cluster.awaitSettled(2);
+            edge.awaitListening();
+
+            String path = edge.admin() + "/v1/hostnames/shop.example";
+            assertThat(send("PUT", path, "Authorization", "Bearer no", "").statusCode()).isEqualTo(401);
+            assertThat(write(edge, "PUT", "shop.example?wait=1m", "").statusCode()).isEqualTo(201);
+            assertThat(edge.request("GET", "shop.example", "/").statusCode()).isEqualTo(200);
+            assertThat(write(edge, "PUT", "shop.example", "").statusCode()).isEqualTo(200);
+            assertThat(write(edge, "PUT", "shop.example", "{\"app\": \"other\"}").statusCode()).isEqualTo(409);
+
+            unknownHostnamesCostNoBucketRequests(edge);
+            postsRunOnceThroughADrain(edge, boxes);
+
+            assertThat(write(edge, "DELETE", "shop.example?wait=1m", "").statusCode()).isEqualTo(200);
+            assertThat(edge.request("GET", "shop.example", "/").statusCode()).isEqualTo(404);
+            assertThat(write(edge, "DELETE", "never.example", "").statusCode()).isEqualTo(200);
+            assertThat(edge.terminate()).isZero();
+            assertThat(edge.log()).doesNotContain("ERROR");
+        }
+    }
+
+    private static void unknownHostnamesCostNoBucketRequests(Daemon edge) {
+        long began = System.nanoTime();
+        double before = metric(edge, "lamplighter_bucket_requests_total");
+        for (int i = 0; i < 500; i++) {
+            assertThat(edge.request("GET", i + ".unknown.example", "/").statusCode()).isEqualTo(404);
+        }
+        double requests = metric(edge, "lamplighter_bucket_requests_total") - before;
+        long polls = 10 * (1 + Duration.ofNanos(System.nanoTime() - began).toSeconds());
+        assertThat(before).isPositive();
+        assertThat(requests).isLessThanOrEqualTo((double) polls);
+    }
+
+    /** One body fits in what the edge keeps for a second try, and one does not. */
+    private void postsRunOnceThroughADrain(Daemon edge, Map<String, Daemon> boxes) throws Exception {
+        String owner = edge.served("shop.example").path("box").asText();
+        var posting = new AtomicBoolean(true);
+        var acknowledged = new AtomicInteger();
+        List<Future<?>> clients = new ArrayList<>();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (String body : List.of("small", "large".repeat(50_000))) {
+                clients.add(threads.submit(() -> {
+                    while (posting.get()) {
+                        var reply = send("POST", edge.listen() + "/", "Host", "shop.example", body);
+                        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+                        acknowledged.incrementAndGet();
+                    }
+                    return null;
+                }));
+            }
+            try {
+                await().atMost(Cluster.PATIENCE).until(() -> acknowledged.get() > 0);
+                assertThat(boxes.get(owner).terminate()).isZero();
+                edge.served("shop.example", answer -> !answer.path("box").asText().equals(owner));
+            } finally {
+                posting.set(false);
+            }
+        }
+        for (Future<?> client : clients) {
+            client.get();
+        }
+        assertThat(edge.served("shop.example").path("count").asInt()).isEqualTo(acknowledged.get());
+    }
+
+    /** With no bucket, every request is held. A gigabyte is offered to an edge that has 64 MiB. */
+    @Test
+    void aFloodOfHeldUploadsIsShedWithinAMemoryCap() throws Exception {
+        String listen = Launcher.freeAddress();
+        String admin = Launcher.freeAddress();
+        Path log = dir.resolve("edge.log");
+        var launcher = new Launcher(dir, Map.of(
+                "LAMPLIGHTER_JAVA_OPTS", "-Xms64m -Xmx64m",
+                "LAMPLIGHTER_BUCKET", Cluster.BUCKET,
+                "LAMPLIGHTER_ENDPOINT", "http://" + Launcher.freeAddress()));
+        Process process = launcher.start(
+                log, "edge", "--name=e", "--pool=p", "--listen=" + listen, "--admin=" + admin, "--hold-timeout=10m");
+        var edge = new Daemon("edge", process, listen, admin, log);
+        List<SocketChannel> clients = new ArrayList<>();
+        try {
+            edge.awaitListening();
+            assertThat(edge.log()).contains("up to 256 connections");
+            String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nContent-Length: 1000000\r\nCookie: %s\r\n\r\n";
+            byte[] request = (head.formatted("c".repeat(30_000)) + "b".repeat(1_000_000)).getBytes(US_ASCII);
+            for (int i = 0; i < 1000; i++) {
+                clients.add(offer(listen, request));
+            }
+            await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 128);
+            assertThat(metric(edge, "lamplighter_edge_refusals_total{reason=\"overloaded\"}")).isPositive();
+            for (SocketChannel client : clients) {
+                client.close();
+            }
+            assertThat(edge.admin("/healthz").statusCode()).isEqualTo(200);
+            assertThat(edge.log()).doesNotContain("OutOf");
+        } finally {
+            edge.powerOff();
+        }
+    }
+
+    /** Writes as much as the connection takes without waiting. */
+    private static SocketChannel offer(String address, byte[] request) throws IOException {
+        URI uri = URI.create("http://" + address);
+        var client = SocketChannel.open(new InetSocketAddress(uri.getHost(), uri.getPort()));
+        client.configureBlocking(false);
+        try {
+            client.write(ByteBuffer.wrap(request));
+        } catch (IOException _) {
+            // Turned away at once, as the furthest over the limit are.
+        }
+        return client;
+    }
+}
