@@ -17,7 +17,7 @@ import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.Signals;
-import lamplighter.transport.EventLoops;
+import lamplighter.transport.net.EventLoops;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

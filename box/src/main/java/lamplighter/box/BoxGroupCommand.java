@@ -15,7 +15,7 @@ import lamplighter.box.apps.DemoApp;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.node.Signals;
 import lamplighter.protocol.Json;
-import lamplighter.transport.EventLoops;
+import lamplighter.transport.net.EventLoops;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

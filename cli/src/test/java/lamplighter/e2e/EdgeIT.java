@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -70,16 +69,21 @@ class EdgeIT {
             edge.awaitListening();
 
             String path = edge.admin() + "/v1/hostnames/shop.example";
-            assertThat(send("PUT", path, "Authorization", "Bearer no", "").statusCode()).isEqualTo(401);
-            assertThat(write(edge, "PUT", "shop.example?wait=1m", "").statusCode()).isEqualTo(201);
+            assertThat(send("PUT", path, "Authorization", "Bearer no", "").statusCode())
+                    .isEqualTo(401);
+            assertThat(write(edge, "PUT", "shop.example?wait=1m", "").statusCode())
+                    .isEqualTo(201);
             assertThat(edge.request("GET", "shop.example", "/").statusCode()).isEqualTo(200);
             assertThat(write(edge, "PUT", "shop.example", "").statusCode()).isEqualTo(200);
-            assertThat(write(edge, "PUT", "shop.example", "{\"app\": \"other\"}").statusCode()).isEqualTo(409);
+            assertThat(write(edge, "PUT", "shop.example", "{\"app\": \"other\"}")
+                            .statusCode())
+                    .isEqualTo(409);
 
             unknownHostnamesCostNoBucketRequests(edge);
             postsRunOnceThroughADrain(edge, boxes);
 
-            assertThat(write(edge, "DELETE", "shop.example?wait=1m", "").statusCode()).isEqualTo(200);
+            assertThat(write(edge, "DELETE", "shop.example?wait=1m", "").statusCode())
+                    .isEqualTo(200);
             assertThat(edge.request("GET", "shop.example", "/").statusCode()).isEqualTo(404);
             assertThat(write(edge, "DELETE", "never.example", "").statusCode()).isEqualTo(200);
             assertThat(edge.terminate()).isZero();
@@ -91,7 +95,8 @@ class EdgeIT {
         long began = System.nanoTime();
         double before = metric(edge, "lamplighter_bucket_requests_total");
         for (int i = 0; i < 500; i++) {
-            assertThat(edge.request("GET", i + ".unknown.example", "/").statusCode()).isEqualTo(404);
+            assertThat(edge.request("GET", i + ".unknown.example", "/").statusCode())
+                    .isEqualTo(404);
         }
         double requests = metric(edge, "lamplighter_bucket_requests_total") - before;
         long polls = 10 * (1 + Duration.ofNanos(System.nanoTime() - began).toSeconds());
@@ -119,7 +124,8 @@ class EdgeIT {
             try {
                 await().atMost(Cluster.PATIENCE).until(() -> acknowledged.get() > 0);
                 assertThat(boxes.get(owner).terminate()).isZero();
-                edge.served("shop.example", answer -> !answer.path("box").asText().equals(owner));
+                edge.served(
+                        "shop.example", answer -> !answer.path("box").asText().equals(owner));
             } finally {
                 posting.set(false);
             }
@@ -136,10 +142,15 @@ class EdgeIT {
         String listen = Launcher.freeAddress();
         String admin = Launcher.freeAddress();
         Path log = dir.resolve("edge.log");
-        var launcher = new Launcher(dir, Map.of(
-                "LAMPLIGHTER_JAVA_OPTS", "-Xms64m -Xmx64m",
-                "LAMPLIGHTER_BUCKET", Cluster.BUCKET,
-                "LAMPLIGHTER_ENDPOINT", "http://" + Launcher.freeAddress()));
+        var launcher = new Launcher(
+                dir,
+                Map.of(
+                        "LAMPLIGHTER_JAVA_OPTS",
+                        "-Xms64m -Xmx64m",
+                        "LAMPLIGHTER_BUCKET",
+                        Cluster.BUCKET,
+                        "LAMPLIGHTER_ENDPOINT",
+                        "http://" + Launcher.freeAddress()));
         Process process = launcher.start(
                 log, "edge", "--name=e", "--pool=p", "--listen=" + listen, "--admin=" + admin, "--hold-timeout=10m");
         var edge = new Daemon("edge", process, listen, admin, log);
@@ -153,7 +164,8 @@ class EdgeIT {
                 clients.add(offer(listen, request));
             }
             await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 128);
-            assertThat(metric(edge, "lamplighter_edge_refusals_total{reason=\"overloaded\"}")).isPositive();
+            assertThat(metric(edge, "lamplighter_edge_refusals_total{reason=\"overloaded\"}"))
+                    .isPositive();
             for (SocketChannel client : clients) {
                 client.close();
             }

@@ -14,9 +14,9 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.routing.Router;
-import lamplighter.transport.EventLoops;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
+import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
 
 /**

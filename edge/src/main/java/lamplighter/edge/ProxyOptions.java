@@ -37,8 +37,8 @@ final class ProxyOptions {
             names = "--threads",
             paramLabel = "N",
             converter = Count.class,
-            description = "Threads that carry requests (default: one for each core, up to 16).")
-    private int threads = Math.min(16, Runtime.getRuntime().availableProcessors());
+            description = "Threads that carry requests (default: one for each core, up to 8).")
+    private int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     @Option(
             names = "--max-connections",
@@ -101,7 +101,7 @@ final class ProxyOptions {
         return new WaitingRoom(held != null ? held : Math.clamp(connections() / 2, 1, MOST_HELD), holdTimeout);
     }
 
-    /** A request takes two descriptors, and a third of them all is left for links, idle connections and the bucket. */
+    /** A quarter of the descriptors each: clients, busy and idle connections to boxes, and links with the rest. */
     private int connections() {
         if (connections != null) {
             return connections;
@@ -110,7 +110,7 @@ final class ProxyOptions {
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
         return Math.clamp(
-                Math.min(descriptors / 3, Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION),
+                Math.min(descriptors / 4, Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION),
                 1,
                 MOST_CONNECTIONS);
     }

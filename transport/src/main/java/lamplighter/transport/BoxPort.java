@@ -21,6 +21,8 @@ import lamplighter.protocol.link.ToEdge;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.LinkChannel;
+import lamplighter.transport.net.Quiet;
+import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
 import lamplighter.transport.tls.MutualTls;
 

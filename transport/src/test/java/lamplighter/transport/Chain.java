@@ -14,6 +14,7 @@ import lamplighter.transport.http.Handler;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.http.Upstream;
+import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
 
 /** Client, edge relay, TLS, box relay, app. The test plays the client and the app, and may replace either decision. */

@@ -23,6 +23,7 @@ import lamplighter.protocol.roster.Member;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
+import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,20 @@ class LinkTest {
         } finally {
             stuck.complete(null);
         }
+    }
+
+    @Test
+    void oneEdgeKeepsManyLinksAtOnce() throws Exception {
+        int count = 300;
+        var profile = new Profile("b", "p", "127.0.0.1:" + port, Chain.BOX.fingerprint(), 1, "v");
+        var links = new TlsLinks(group, edgeThread, Chain.EDGE);
+        for (int i = 0; i < count; i++) {
+            var member = new Member(i, "i", 1, profile, BoxState.SERVING);
+            edgeThread.execute(() -> links.open(member, edge).send(HELLO));
+            assertThat(box.next()).isEqualTo(HELLO);
+        }
+        assertThat(edge.heard).isEmpty();
+        assertThat(relay.connections()).isEqualTo(count);
     }
 
     @Test

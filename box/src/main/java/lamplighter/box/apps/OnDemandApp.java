@@ -13,9 +13,9 @@ import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler.Timer;
-import lamplighter.transport.Sockets;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Upstream;
+import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -40,7 +40,7 @@ import java.util.SequencedSet;
 import lamplighter.node.HostPort;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
-import lamplighter.transport.EventLoops;
+import lamplighter.transport.net.EventLoops;
 
 /**
  * Where apps read and commit their state. A token names one app under one tenure, and dies with its run, so an app can

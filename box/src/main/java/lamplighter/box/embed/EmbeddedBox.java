@@ -18,7 +18,7 @@ import lamplighter.node.admin.AdminServer;
 import lamplighter.s3.AwsEnvironment;
 import lamplighter.s3.Location;
 import lamplighter.s3.S3Config;
-import lamplighter.transport.EventLoops;
+import lamplighter.transport.net.EventLoops;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,7 +15,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.node.HostPort;
 import lamplighter.protocol.ownership.Tenure.Commit;
-import lamplighter.transport.EventLoops;
+import lamplighter.transport.net.EventLoops;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -16,7 +16,7 @@ import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
-import lamplighter.transport.EventLoops;
+import lamplighter.transport.net.EventLoops;
 
 /** The guard's rule over a real runner, with a test in the agent's place. The program is a shell script. */
 final class Bench implements Runner.Listener, AutoCloseable {

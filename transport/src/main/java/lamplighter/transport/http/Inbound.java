@@ -21,7 +21,7 @@ import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import lamplighter.transport.Sockets;
+import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,6 +225,9 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     void becomeTunnel() {
         channel.pipeline().remove(HttpResponseEncoder.class);
         channel.pipeline().remove(decoder);
+        if (!backlog.isEmpty()) {
+            cutOff(); // The client did not wait for the 101, and its first bytes were read as HTTP.
+        }
     }
 
     void write(Object piece) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import lamplighter.transport.Sockets;
+import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.MutualTls;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +27,12 @@ final class Loop {
     private final Future<?> sweeper;
     private boolean draining;
 
-    Loop(EventLoop eventLoop, Limits limits, Handler handler, @Nullable MutualTls toBoxes) {
+    Loop(EventLoop eventLoop, Limits limits, Pool pool, Handler handler, @Nullable MutualTls toBoxes) {
         this.eventLoop = eventLoop;
         this.limits = limits;
         this.handler = handler;
         this.toBoxes = toBoxes;
-        pool = new Pool(limits);
+        this.pool = pool;
         sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
     }
 

@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.util.ReferenceCountUtil;
-import lamplighter.transport.Sockets;
+import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt}. */

@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop's idle upstream connections. The newest is used first, so that spare ones age out. */
 final class Pool {
-    private static final int MAX_IDLE = 4096;
-
     private final Map<Upstream, ArrayDeque<Outbound>> idle = new HashMap<>();
     private final long idleNanos;
+    private final int capacity;
     private int size;
 
-    Pool(Limits limits) {
+    /** The loops together keep no more idle connections than the relay takes incoming ones. */
+    Pool(Limits limits, int loops) {
+        capacity = Math.ceilDiv(limits.connections(), loops);
         idleNanos = limits.upstreamIdle().toNanos();
     }
 
@@ -34,7 +35,7 @@ final class Pool {
     }
 
     void put(Outbound outbound) {
-        if (size == MAX_IDLE) {
+        if (size == capacity) {
             outbound.close();
             return;
         }

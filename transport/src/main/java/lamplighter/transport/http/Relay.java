@@ -15,8 +15,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import lamplighter.transport.EventLoops;
-import lamplighter.transport.Sockets;
+import java.util.stream.StreamSupport;
+import lamplighter.transport.net.EventLoops;
+import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
 import lamplighter.transport.tls.MutualTls;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,9 @@ public final class Relay implements AutoCloseable {
         this.group = group;
         this.limits = limits;
         this.handler = handler;
+        int count = (int) StreamSupport.stream(group.spliterator(), false).count();
         for (EventExecutor executor : group) {
-            loops.put(executor, new Loop((EventLoop) executor, limits, handler, toBoxes));
+            loops.put(executor, new Loop((EventLoop) executor, limits, new Pool(limits, count), handler, toBoxes));
         }
     }
 

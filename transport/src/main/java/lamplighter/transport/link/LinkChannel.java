@@ -20,7 +20,7 @@ import lamplighter.protocol.link.LinkListener;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.link.Wire;
-import lamplighter.transport.Sockets;
+import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,7 +9,7 @@ import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.routing.Links;
-import lamplighter.transport.Sockets;
+import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
 import lamplighter.transport.tls.MutualTls;
 

@@ -1,4 +1,4 @@
-package lamplighter.transport;
+package lamplighter.transport.net;
 
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;

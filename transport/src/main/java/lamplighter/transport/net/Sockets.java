@@ -1,4 +1,4 @@
-package lamplighter.transport;
+package lamplighter.transport.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;

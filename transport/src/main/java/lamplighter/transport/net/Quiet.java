@@ -1,10 +1,10 @@
-package lamplighter.transport;
+package lamplighter.transport.net;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
 /** Ends a pipeline until its real handlers arrive. A failed handshake then closes the channel, with no stack trace. */
-final class Quiet extends ChannelInboundHandlerAdapter {
+public final class Quiet extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (context.equals(context.pipeline().lastContext())) {
