@@ -1,0 +1,1 @@
+"""Checks Lamplighter's promises from outside, knowing only its commands, documents and store log."""

@@ -1,0 +1,1 @@
+"""Holds a record against each promise. Nothing here starts a process or opens a socket."""

@@ -1,0 +1,51 @@
+"""Which apps a hostname may have had at a given time, from the operators' commands alone."""
+
+import math
+from collections import defaultdict
+
+from audit.entries import Command
+
+# None among them means that the hostname may not exist.
+Apps = frozenset[str | None]
+ABSENT: Apps = frozenset([None])
+
+
+class Catalog:
+    """A command takes effect at some instant while it runs. One that fails may have done any part of its work."""
+
+    def __init__(self, steady: dict[str, str], commands: list[Command], backup: float, restore: float) -> None:
+        """Changes between `backup` and `restore` may be lost from then on."""
+        self._steps: dict[str, list[tuple[float, Apps]]] = defaultdict(lambda: [(-math.inf, ABSENT)])
+        self._steps.update({hostname: [(-math.inf, frozenset([app]))] for hostname, app in steady.items()})
+        for command in commands:
+            match command.args:
+                case ["hosts", "add", hostname, "--app", app, *_]:
+                    self._change(hostname, command, frozenset([app]))
+                case ["hosts", "remove", hostname]:
+                    self._change(hostname, command, ABSENT)
+                case ["apps", "delete", app]:
+                    for hostname, steps in self._steps.items():
+                        if app in steps[-1][1]:
+                            self._change(hostname, command, steps[-1][1] - {app} | ABSENT)
+        if restore < math.inf:
+            for hostname, steps in self._steps.items():
+                steps.append((restore, self.possible(hostname, backup, restore)))
+
+    def hostnames(self) -> set[str]:
+        """Returns every hostname that has been heard of."""
+        return set(self._steps)
+
+    def possible(self, hostname: str, start: float = -math.inf, end: float = math.inf) -> Apps:
+        """Returns every app that the hostname may have had at some instant of that time."""
+        apps: Apps = frozenset()
+        for at, then in self._steps[hostname]:
+            if at <= start:
+                apps = then
+            elif at <= end:
+                apps |= then
+        return apps
+
+    def _change(self, hostname: str, command: Command, after: Apps) -> None:
+        steps = self._steps[hostname]
+        meanwhile = steps[-1][1] | after | ABSENT
+        steps += [(command.began, meanwhile), (command.ended, after if command.code == 0 else meanwhile)]

@@ -1,0 +1,51 @@
+"""Promise 2: generations only rise."""
+
+import itertools
+
+from audit.entries import Lookup, StaleWrite, Write
+from audit.judging import lineage
+from audit.judging.bucket import binding
+from audit.judging.check import Findings, after_highest, grouped
+from audit.judging.history import History
+
+
+def stored_generations_rise(history: History) -> Findings:
+    """No binding is replaced by an older one, a new owner has a higher generation, and the header tells the truth."""
+    for stale in history.all(StaleWrite):
+        yield f"S3 would have accepted {stale}"
+    for step in lineage.steps(history):
+        new, old = binding(step.write), step.parent and binding(step.parent)
+        if new:
+            rise = old and new.owner not in (None, old.owner)
+            sound = step.write.generation == new.generation and (
+                not old or new.generation >= old.generation + bool(rise)
+            )
+            yield None if sound else f"{step.write} replaced {step.parent}"
+
+
+def served_generations_rise(history: History) -> Findings:
+    """A hostname's replies never go back, and one generation never means two boxes or two apps."""
+    for requests in grouped(history.served, lambda request: request.hostname):
+        for earlier, later in after_highest(requests, lambda request: request.generation):
+            same = (later.generation, later.box, later.app) == (earlier.generation, earlier.box, earlier.app)
+            yield None if same or later.generation > earlier.generation else f"{later} came after {earlier}"
+
+
+def routed_generations_rise(history: History) -> Findings:
+    """An edge's lookups of a hostname never go back while that edge runs."""
+    found = [lookup for lookup in history.all(Lookup) if lookup.status == 200]
+    for lookups in grouped(found, lambda lookup: (lookup.edge, lookup.hostname)):
+        for earlier, later in itertools.pairwise(lookups):
+            faults = history.troubles(later.edge, earlier.received, later.sent)
+            if not any(fault.kind in ("kill", "terminate", "power-off") for fault in faults):
+                yield None if later.generation >= earlier.generation else f"{later} came after {earlier}"
+
+
+def recovery_outranks_all(history: History) -> Findings:
+    """Every claim after `recover` is above every generation issued before it."""
+    for recovery in history.commands("recover"):
+        issued = max((write.generation or 0 for write in history.all(Write) if write.at < recovery.began), default=0)
+        for tenures in history.tenures.values() if recovery.code == 0 else []:
+            for tenure in tenures:
+                if tenure.began > recovery.ended:
+                    yield None if tenure.generation > issued else f"{tenure} is not above {issued}"

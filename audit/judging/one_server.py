@@ -1,0 +1,38 @@
+"""Promise 1: no two boxes serve an app at once, and no two copies of it run at once."""
+
+import itertools
+
+from audit.entries import Activity, Request, Serving
+from audit.judging.check import Findings, grouped
+from audit.judging.history import History
+
+# The documents let a frozen machine's apps wake "for an instant".
+INSTANT_S = 1.0
+
+
+def boxes_claim_only_what_they_hold(history: History) -> Findings:
+    """A box would serve an app only while the binding names it and it is unsealed."""
+    for view in history.all(Serving):
+        for app, generation in view.generations.items():
+            if app in history.slots:
+                tenures = history.held(history.slots[app], view.box, generation)
+                sound = any(tenure.held_between(view.sent, view.received) for tenure in tenures)
+                yield None if sound else f"{view.box} would serve {app} at {generation}, at {view.sent}: {tenures}"
+
+
+def one_copy_runs(history: History) -> Findings:
+    """Once a run of an app has started, no earlier run does anything."""
+    sent = {request.id: request.sent for request in history.all(Request)}
+    for runs in grouped(history.runs().values(), lambda run: run[0].app):
+        runs.sort(key=lambda run: run[0].at)
+        for earlier, later in itertools.pairwise(runs):
+            late = [line for line in earlier if line.at > later[0].at and not _just_woken(history, line, sent)]
+            yield f"{len(late)} lines, up to {late[-1]}, come after {later[0]}" if late else None
+
+
+def _just_woken(history: History, line: Activity, sent: dict[int, float]) -> bool:
+    """A waking app may still read a request that it was handed before the pause, but may save nothing."""
+    return line.what != "saved" and any(
+        fault.kind == "pause" and (line.what != "request" or sent.get(line.request, line.at) < fault.began + INSTANT_S)
+        for fault in history.troubles(line.box, line.at - INSTANT_S, line.at)
+    )

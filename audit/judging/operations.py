@@ -1,0 +1,89 @@
+"""Promise 8, and what the commands and the nodes' lifecycles promise."""
+
+import math
+
+from audit.entries import STORE, Exit, Readiness, Request, Serving
+from audit.judging.check import Findings
+from audit.judging.history import History
+
+
+def an_outage_moves_nothing(history: History) -> Findings:
+    """Every tenure from before the bucket went away, and its owner, outlasts the phase."""
+    for phase in history.phases("outage"):
+        for outage in history.troubles(STORE, phase.began, phase.ended):
+            for tenures in history.tenures.values():
+                for tenure in tenures:
+                    if tenure.held_between(outage.began, outage.began):
+                        yield None if tenure.held_between(phase.ended, phase.ended) else f"{outage} ended {tenure}"
+
+
+def edges_stay_ready_in_an_outage(history: History) -> Findings:
+    """A bucket outage does not make an edge unfit for traffic."""
+    for phase in history.phases("outage"):
+        for answer in history.all(Readiness):
+            if phase.began <= answer.sent <= phase.ended:
+                yield None if answer.status == 200 else str(answer)
+
+
+def planned_moves_fail_nothing(history: History) -> Findings:
+    """Drains, SIGTERM, rebalancing and changes to other hostnames fail no request."""
+    for phase in history.phases("planned"):
+        for request in history.all(Request):
+            if phase.began <= request.sent <= phase.ended and request.hostname in history.setup.hostnames:
+                yield None if request.status == 200 else str(request)
+
+
+def a_second_agent_waits(history: History) -> Findings:
+    """While a second agent runs under a live box's name, the first stays the one incarnation."""
+    for twin in history.faults:
+        if twin.kind == "twin":
+            lives = [life for life in history.lives.values() if life.box == "box-0" and life.beats[0] <= twin.ended]
+            yield None if [life.sealed_at > twin.ended for life in lives] == [True] else f"{twin} disturbed {lives}"
+
+
+def drained_boxes_stay_empty(history: History) -> Findings:
+    """From the success of `drain` or `evict` until `undrain`, a box serves nothing, even after a restart."""
+    for command in history.commands("drain") + history.commands("evict"):
+        box = command.args[1]
+        undrains = (undrain.began for undrain in history.commands("undrain", box) if undrain.began > command.began)
+        until = min(undrains, default=math.inf)
+        for view in history.all(Serving) if command.code == 0 else []:
+            if view.box == box and command.ended < view.sent and view.received < until:
+                yield f"{view} came after {command}" if view.generations else None
+
+
+def status_reports_the_dark(history: History) -> Findings:
+    """`status` does not exit 0 if some hostname had no live owner for as long as it ran."""
+    slots = {history.slots[app] for app in history.setup.hostnames.values() if app in history.slots}
+    for status in history.commands("status"):
+        dark = [
+            slot
+            for slot in slots
+            if not any(tenure.held_between(status.began, status.ended) for tenure in history.tenures[slot])
+        ]
+        yield f"slots {dark[:5]} were dark during {status}" if dark and status.code == 0 else None
+
+
+def the_catalog_is_as_commanded(history: History) -> Findings:
+    """`hosts list` shows what the commands so far must have left."""
+    for listing in history.commands("hosts", "list"):
+        if listing.code == 0:
+            listed = {row["hostname"]: row["app"] for row in listing.fields()["hostnames"]}
+            for hostname in listed.keys() | history.catalog.hostnames():
+                apps = history.catalog.possible(hostname, listing.began, listing.ended)
+                sound = listed.get(hostname) in apps
+                yield None if sound else f"at {listing.began}, {hostname} has {listed.get(hostname)}, not {set(apps)}"
+
+
+def nodes_exit_as_documented(history: History) -> Findings:
+    """SIGTERM gives 0, a lost guard gives 1, and no node exits of its own accord."""
+    for ending in history.all(Exit):
+        if ending.at < history.end:
+            kinds = {fault.kind for fault in history.troubles(ending.node, ending.at, ending.at)}
+            if "terminate" in kinds:
+                sound = ending.code == 0
+            elif kinds & {"kill-guard", "pause-guard"}:
+                sound = ending.code == 1
+            else:
+                sound = ending.code == -9 and bool(kinds)
+            yield None if sound else f"{ending} during {kinds or 'no fault'}"

@@ -1,0 +1,74 @@
+"""Promises 7 and 9: a request goes to the bound incarnation or is refused with a reason."""
+
+import math
+
+from audit.entries import Activity, Lookup, Request
+from audit.judging.check import Findings, grouped
+from audit.judging.history import History
+
+# The documents give no figure for how soon an edge follows a change. These are the audit's own.
+CATALOG_LAG_S = 15
+ROUTE_LAG_S = 20
+
+
+def replies_come_from_the_owner(history: History) -> Findings:
+    """The box that answered held the binding, at that generation and unsealed, while the request was open."""
+    for request in history.served:
+        tenures = history.held(history.slots.get(request.app, -1), request.box, request.generation)
+        sound = any(tenure.held_between(request.sent, request.received) for tenure in tenures)
+        yield None if sound else f"{request} has no tenure among {tenures}"
+
+
+def replies_come_from_the_right_app(history: History) -> Findings:
+    """A hostname given to another app never reaches the old one. An edge soon follows any other change."""
+    for request in history.all(Request):
+        if request.status in (200, 404):
+            lagged = request.sent - CATALOG_LAG_S
+            since = lagged if history.undisturbed(request.edge, lagged, request.received) else -math.inf
+            now = history.catalog.possible(request.hostname, request.sent, request.received)
+            lately = history.catalog.possible(request.hostname, since, request.received)
+            sound = None in lately if request.status == 404 else request.app in (lately if None in now else now)
+            yield None if sound else f"{request}, when its app was one of {set(now)}"
+
+
+def lookups_name_an_owner(history: History) -> Findings:
+    """An edge names only a claim that the store has accepted, and that ended less than the longest lease ago."""
+    for lookup in history.all(Lookup):
+        if lookup.status == 200:
+            tenures = history.held(lookup.slot, lookup.box, lookup.generation)
+            sound = lookup.app in history.catalog.possible(lookup.hostname, end=lookup.received) and any(
+                tenure.owner.incarnation == lookup.incarnation
+                and tenure.held_between(lookup.sent - ROUTE_LAG_S, lookup.received)
+                for tenure in tenures
+            )
+            yield None if sound else f"{lookup} has no tenure among {tenures}"
+
+
+def failures_are_explained(history: History) -> Findings:
+    """A failure is a 404 or 503 with a reason, or a 502 or 504 without. Only a faulty edge leaves a client hanging."""
+    for request in history.all(Request):
+        if request.status != 200:
+            sound = {
+                0: bool(history.troubles(request.edge, request.sent - 5, request.received)),
+                404: bool(request.refused),
+                502: not request.refused,
+                503: bool(request.refused) and request.retry_after,
+                504: not request.refused,
+            }
+            yield None if sound.get(request.status) else str(request)
+
+
+def apps_see_a_request_once(history: History) -> Findings:
+    """By the apps' own logs, a refused request reached none, and no request reached two."""
+    requests = {request.id: request for request in history.all(Request)}
+    seen = (line for line in history.all(Activity) if line.what == "request" and line.request in requests)
+    for lines in grouped(seen, lambda line: line.request):
+        request = requests[lines[0].request]
+        yield f"{request} was seen as {lines}" if request.refused or len(lines) > 1 else None
+
+
+def nothing_leaks_to_apps(history: History) -> Findings:
+    """An app gets neither the agent's credentials nor a client's `Lamplighter-*` header."""
+    for line in history.all(Activity):
+        if line.what in ("start", "request"):
+            yield str(line) if line.leaks else None

@@ -1,0 +1,72 @@
+"""Runs every check, and prints the outcome."""
+
+from collections import Counter
+from typing import TextIO
+
+from audit.entries import Entry, Request
+from audit.judging import generations, liveness, one_server, operations, routing, saved
+from audit.judging.check import Check
+from audit.judging.history import History
+
+SHOWN = 3
+NEED_REAL_APPS: list[Check] = [one_server.one_copy_runs, routing.apps_see_a_request_once, routing.nothing_leaks_to_apps]
+CHECKS: list[Check] = [
+    one_server.boxes_claim_only_what_they_hold,
+    generations.stored_generations_rise,
+    generations.served_generations_rise,
+    generations.routed_generations_rise,
+    generations.recovery_outranks_all,
+    saved.acknowledged_writes_stand,
+    saved.stored_counts_rise,
+    saved.answered_counts_were_stored,
+    saved.answered_counts_rise,
+    saved.counts_have_causes,
+    liveness.only_the_silent_are_sealed,
+    liveness.only_the_sealed_are_dropped,
+    liveness.deaths_are_known,
+    liveness.orphans_are_rebound,
+    liveness.edges_serve_everything_again,
+    routing.replies_come_from_the_owner,
+    routing.replies_come_from_the_right_app,
+    routing.lookups_name_an_owner,
+    routing.failures_are_explained,
+    operations.an_outage_moves_nothing,
+    operations.edges_stay_ready_in_an_outage,
+    operations.planned_moves_fail_nothing,
+    operations.a_second_agent_waits,
+    operations.drained_boxes_stay_empty,
+    operations.status_reports_the_dark,
+    operations.the_catalog_is_as_commanded,
+    operations.nodes_exit_as_documented,
+    *NEED_REAL_APPS,
+]
+
+
+def report(entries: list[Entry], out: TextIO) -> bool:
+    """Returns whether every check passed. One that found nothing to examine has not."""
+    history = History(entries)
+    passed = True
+    for check in CHECKS:
+        if check in NEED_REAL_APPS and not history.setup.real_apps:
+            print(f"{'skipped':9}{check.__name__:36} needs real apps", file=out)
+            continue
+        findings = list(check(history))
+        violations = [finding for finding in findings if finding]
+        outcome = "BROKEN" if violations else "ok" if findings else "UNTESTED"
+        passed &= outcome == "ok"
+        print(f"{outcome:9}{check.__name__:36} {len(violations)} of {len(findings)}", file=out)
+        for violation in violations[:SHOWN]:
+            print(f"    {violation}", file=out)
+    _print_figures(history, out)
+    return passed
+
+
+def _print_figures(history: History, out: TextIO) -> None:
+    outcomes = Counter(f"{request.status} {request.refused}".strip() for request in history.all(Request))
+    silence = max((silence for _, _, silence in liveness.silences(history)), default=0)
+    gaps = [end - start for _, start, end in liveness.orphanings(history) if end < history.damage.began]
+    print(f"\nseed {history.setup.seed}", file=out)
+    print(f"faults: {dict(Counter(fault.kind for fault in history.faults))}", file=out)
+    print(f"replies: {dict(outcomes.most_common())}", file=out)
+    print(f"longest silence of a listed member: {silence:.1f} s", file=out)
+    print(f"longest time from a last beat to the next owner, before the damage: {max(gaps, default=0):.1f} s", file=out)

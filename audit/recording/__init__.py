@@ -1,0 +1,1 @@
+"""Runs a fleet under load and faults, and writes down what happened. Nothing here judges."""

@@ -1,0 +1,108 @@
+#!/usr/bin/env -S python3 -S
+"""A counter app that logs, on its own, when it runs, what it is asked and what it saves.
+
+Each time is read before the line is written, so the app was certainly running at that time.
+"""
+
+import json
+import os
+import socket
+import struct
+import threading
+import time
+
+TICK_S = 0.05
+LOG = os.open(os.environ["AUDIT_LOG"], os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+RUN = os.urandom(6).hex()
+SELF = {
+    "app": os.environ["LAMPLIGHTER_APP"],
+    "box": os.environ["LAMPLIGHTER_BOX"],
+    "generation": int(os.environ["LAMPLIGHTER_GENERATION"]),
+}
+
+
+def _log(what: str, **more: object) -> None:
+    os.write(LOG, json.dumps({"at": time.time(), "what": what, "run": RUN, **SELF, **more}).encode() + b"\n")
+
+
+def _tick() -> None:
+    while True:
+        time.sleep(TICK_S)
+        _log("tick")
+
+
+def _state(method: str, body: str = "") -> tuple[int, bytes]:
+    # Plain sockets, since importing http.client would triple the time that each wake takes.
+    authority, _, path = os.environ["LAMPLIGHTER_STATE_URL"].removeprefix("http://").partition("/")
+    host, _, port = authority.rpartition(":")
+    request = (
+        f"{method} /{path} HTTP/1.1\r\nHost: {authority}\r\nConnection: close\r\nContent-Length: {len(body)}\r\n"
+        f"Authorization: Bearer {os.environ['LAMPLIGHTER_STATE_TOKEN']}\r\n\r\n{body}"
+    )
+    try:
+        with socket.create_connection((host, int(port))) as connection:
+            connection.sendall(request.encode())
+            head, _, content = connection.makefile("rb").read().partition(b"\r\n\r\n")
+        return int(head.split()[1]), content
+    except (OSError, IndexError):
+        return 503, b""
+
+
+class _Counter:
+    """Commits one total at a time, and shows only totals that are saved."""
+
+    def __init__(self) -> None:
+        status, body = _state("GET")
+        if status not in (200, 404):
+            raise SystemExit(f"cannot read the state: status {status}")
+        self.saved: int = json.loads(body)["count"] if status == 200 else 0
+        self._issued = self.saved
+        self._numbering = threading.Lock()
+        self._committing = threading.Lock()
+
+    def add_one(self) -> int | None:
+        with self._numbering:
+            self._issued += 1
+            mine = self._issued
+        with self._committing:
+            if self.saved < mine:
+                total, sent = self._issued, time.time()
+                if _state("PUT", json.dumps({"count": total}))[0] != 204:
+                    return None
+                self.saved = total
+                _log("saved", at=sent)
+        return mine
+
+
+def _answer(connection: socket.socket, counter: _Counter) -> None:
+    with connection, connection.makefile("r", encoding="latin-1") as lines:
+        method = lines.readline().partition(" ")[0]
+        headers = {}
+        while line := lines.readline().strip():
+            name, _, value = line.partition(":")
+            headers[name.lower()] = value.strip()
+        if "audit-request" not in headers:
+            return  # The box is only testing whether the app listens.
+        leaks = [name for name, value in headers.items() if value == "from-a-client"]
+        _log("request", request=int(headers["audit-request"]), leaks=leaks)
+        count = counter.add_one() if method == "POST" else counter.saved
+        body = json.dumps({**SELF, "count": count})
+        status = "502 Not Saved" if count is None else "200 OK"
+        reply = f"HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+        connection.sendall(reply.encode())
+        lines.read()  # The box closes first.
+
+
+def _main() -> None:
+    _log("start", leaks=[name for name in os.environ if name.startswith("AWS_")])
+    threading.Thread(target=_tick, daemon=True).start()
+    counter = _Counter()
+    with socket.create_server(("127.0.0.1", int(os.environ["PORT"])), backlog=1024) as server:
+        # No connection is left in TIME_WAIT, which would keep one of the box's few ports taken for a minute.
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        while True:
+            threading.Thread(target=_answer, args=(server.accept()[0], counter), daemon=True).start()
+
+
+if __name__ == "__main__":
+    _main()

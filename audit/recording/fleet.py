@@ -1,0 +1,113 @@
+"""Lays out the store, boxes and edges, and the wires between them."""
+
+import asyncio
+import os
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+from audit.entries import STORE
+from audit.record import APP_LOG, STORE_LOG, Journal
+from audit.recording.client import Address
+from audit.recording.node import Node
+from audit.recording.options import Options
+from audit.recording.wire import Wire
+
+POOLS = ("dc", "cloud-a", "cloud-b")
+MAX_SKEW_S = 600
+APP_PORTS_PER_BOX = 40
+
+
+@dataclass(frozen=True)
+class Box:
+    """A box, with its wire to the bucket and the wire by which edges reach it."""
+
+    node: Node
+    bucket: Wire
+    edges: Wire
+
+
+@dataclass(frozen=True)
+class Edge:
+    """An edge, with its wire to the bucket and the address that clients use."""
+
+    node: Node
+    bucket: Wire
+    listen: Address
+
+
+class Fleet:
+    """Listens on a loopback address made from this process's id, so that several audits can run at once."""
+
+    def __init__(self, options: Options, journal: Journal) -> None:
+        """Plans the nodes, and starts none."""
+        self._options = options
+        self._journal = journal
+        self._random = random.Random(options.seed)
+        self._host = "127." + ".".join(map(str, (os.getpid() + (64 << 16)).to_bytes(3, "big")))
+        self._ports = iter(range(28000, 29000))
+        self._wires: list[Wire] = []
+        self._nodes: list[Node] = []
+        self._servers: list[asyncio.Server] = []
+        address = self._address()
+        args = ["store", f"--listen={address}", "--data=data", "--profile=reference"]
+        self.store = self._node(STORE, [*args, f"--audit-log={options.out / STORE_LOG}"], address, address)
+        self.operators = self._bucket_wire()
+        self.boxes = [self._box(f"box-{number}", f"box-{number}", number) for number in range(options.boxes)]
+        self.twin = self._box("twin", "box-0", options.boxes)
+        self.edges = [self._edge(number) for number in range(2)]
+
+    async def start_store(self) -> None:
+        """Opens the wires and starts the store."""
+        self._servers = [await wire.open() for wire in self._wires]
+        await self.store.start()
+
+    async def start_nodes(self) -> None:
+        """Starts each box and edge that is not running."""
+        nodes = [box.node for box in self.boxes] + [edge.node for edge in self.edges]
+        await asyncio.gather(*(node.start() for node in nodes))
+
+    async def stop(self) -> None:
+        """Kills everything, the store first."""
+        for node in self._nodes:
+            await node.kill_machine()
+        for server in self._servers:
+            server.close()
+
+    def _box(self, label: str, name: str, number: int) -> Box:
+        listen, admin, bucket = self._address(), self._address(), self._bucket_wire()
+        edges = Wire(self._address(), listen)
+        self._wires.append(edges)
+        args = ["box", *self._identity(name, number, listen, admin), f"--advertise={edges.address}", "--data=data"]
+        if self._options.real_apps:
+            first = self._options.first_app_port + number * APP_PORTS_PER_BOX
+            args += [
+                f"--app-command={Path(__file__).with_name('app.py')}",
+                f"--app-env=AUDIT_LOG={self._options.out / APP_LOG}",
+                f"--app-ports={first}-{first + APP_PORTS_PER_BOX - 1}",
+                "--idle-timeout=2s",
+            ]
+        else:
+            args.append("--demo-app")
+        return Box(self._node(label, args, admin, bucket.address), bucket, edges)
+
+    def _edge(self, number: int) -> Edge:
+        name, listen, admin, bucket = f"edge-{number}", self._address(), self._address(), self._bucket_wire()
+        args = ["edge", *self._identity(name, number, listen, admin), "--threads=2"]
+        return Edge(self._node(name, args, admin, bucket.address), bucket, listen)
+
+    def _identity(self, name: str, number: int, listen: Address, admin: Address) -> list[str]:
+        skew = self._random.choice([-MAX_SKEW_S, MAX_SKEW_S, self._random.randint(-MAX_SKEW_S, MAX_SKEW_S)])
+        pool = POOLS[number % len(POOLS)]
+        return [f"--name={name}", f"--pool={pool}", f"--listen={listen}", f"--admin={admin}", f"--clock-skew={skew}s"]
+
+    def _node(self, name: str, args: list[str], admin: Address, endpoint: Address) -> Node:
+        self._nodes.append(Node(name, args, admin, endpoint, self._options.out, self._journal))
+        return self._nodes[-1]
+
+    def _bucket_wire(self) -> Wire:
+        self._wires.append(Wire(self._address(), self.store.admin, self._journal))
+        return self._wires[-1]
+
+    def _address(self) -> Address:
+        return Address(self._host, next(self._ports))

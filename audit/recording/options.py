@@ -1,0 +1,20 @@
+"""What can be chosen about a run."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Options:
+    """The command line's flags, which `python3 -m audit --help` explains."""
+
+    out: Path
+    seed: int
+    duration: float
+    boxes: int
+    hostnames: int
+    slots: int | None
+    witness: bool
+    real_apps: bool
+    damage: str
+    first_app_port: int

@@ -1,0 +1,191 @@
+"""The phases of a run. Each starts with a whole fleet, and undoes its own faults."""
+
+import asyncio
+import itertools
+import random
+import shutil
+import signal
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import ExitStack
+from functools import partial
+
+from audit.recording import damage, processes
+from audit.recording.faults import Faults
+from audit.recording.fleet import Box, Fleet
+from audit.recording.node import Node
+from audit.recording.operators import Console, Operator
+from audit.recording.options import Options
+
+BoxFault = Callable[[Box, float], Awaitable[None]]
+
+PLANNED_S = 12
+LONGER_THAN_ANY_LEASE_S = 24
+LONG_PAUSE_S = 40
+PAST_THE_DEADLINE_S = 62
+DAMAGED_S = 8
+
+
+class Phases:
+    """The seed fixes which faults are drawn, but not how they interleave."""
+
+    def __init__(
+        self, options: Options, fleet: Fleet, faults: Faults, console: Console, operators: list[Operator]
+    ) -> None:
+        """Takes a running fleet."""
+        self._options = options
+        self._fleet = fleet
+        self._faults = faults
+        self._console = console
+        self._operators = operators
+        self._random = random.Random(options.seed)
+
+    def in_order(self) -> dict[str, Callable[[], Awaitable[None]]]:
+        """Names the phases as the record does."""
+        return {
+            "planned": self._planned,
+            "outage": self._outage,
+            "storm": self._storm,
+            "survivor": self._survivor,
+            "damage": self._damage,
+        }
+
+    async def _planned(self) -> None:
+        """Only what should fail no request: drains, changes to hostnames, and a second agent under a live name."""
+        drained, restarted = self._random.sample(self._fleet.boxes[1:], 2)
+        twin = self._fleet.twin.node
+        with self._faults.noted("twin", twin):
+            await asyncio.gather(
+                twin.start(),
+                self._faults.drain(drained, 6),
+                self._faults.terminate(restarted.node, 8),
+                *(operator.work(time.time() + PLANNED_S) for operator in self._operators),
+            )
+            await twin.kill_machine()
+
+    async def _outage(self) -> None:
+        """The bucket is away, and nothing else is wrong."""
+        await self._quiet()
+        fault = self._random.choice([self._faults.kill, self._faults.pause])
+        await fault(self._fleet.store, LONGER_THAN_ANY_LEASE_S)
+        await asyncio.sleep(8)
+
+    async def _storm(self) -> None:
+        """Faults overlap at random. Two boxes are left alone, so that one is always live."""
+        until = time.time() + self._options.duration
+        _, _, sleeper, *victims = self._random.sample(self._fleet.boxes, len(self._fleet.boxes))
+        deck = self._deck(random.Random(self._random.random()))
+        await asyncio.gather(
+            self._faults.pause(sleeper.node, LONG_PAUSE_S),
+            *(self._trouble_box(box, deck, until, random.Random(self._random.random())) for box in victims),
+            self._trouble_edges(until, random.Random(self._random.random())),
+            self._trouble_store(until, random.Random(self._random.random())),
+            self._ask_status(until),
+            *(operator.work(until, interrupted=True) for operator in self._operators),
+        )
+
+    async def _survivor(self) -> None:
+        """Every edge and all boxes but one go silent, until that one has taken everything or the deadline is past."""
+        _, *lost = self._random.sample(self._fleet.boxes, len(self._fleet.boxes))
+        deadline = time.time() + PAST_THE_DEADLINE_S
+        nodes = [box.node for box in lost] + [edge.node for edge in self._fleet.edges]
+        with ExitStack() as faults:
+            for node in nodes:
+                faults.enter_context(self._faults.noted("power-off", node))
+            with ExitStack() as cuts:
+                for box in lost:
+                    cuts.enter_context(box.bucket.cut())
+                    cuts.enter_context(box.edges.cut())
+                await asyncio.gather(*(node.kill_machine() for node in nodes))
+                while time.time() < deadline and not await self._all_on_one_box():
+                    await asyncio.sleep(1)
+            await self._fleet.start_nodes()
+
+    async def _damage(self) -> None:
+        """The bucket goes back in time or loses an object, and is recovered."""
+        store = self._fleet.store
+        backup = self._options.out / "disks" / "backup"
+        with self._faults.noted("backup", store), processes.paused([store.pid]):
+            await asyncio.sleep(0.1)
+            shutil.copytree(store.disk, backup)
+        await asyncio.gather(
+            self._faults.kill(self._random.choice(self._fleet.boxes).node, 1),
+            *(operator.give() for operator in self._operators),
+            asyncio.sleep(self._random.uniform(3, 7)),
+        )
+        with self._faults.noted(self._options.damage, store):
+            if self._options.damage == "old-disk":
+                await store.signal(signal.SIGKILL)
+                shutil.rmtree(store.disk)
+                backup.rename(store.disk)
+                await store.start()
+            else:
+                key = "roster" if self._options.damage == "lost-roster" else "apps/0"
+                await damage.delete(store.admin, key)
+            await asyncio.sleep(DAMAGED_S)
+            await self._console.insist("recover", "--json")
+
+    def _deck(self, draws: random.Random) -> Iterator[BoxFault]:
+        """Deals every kind of fault once before any comes again."""
+        faults = self._faults
+        kinds: list[BoxFault] = [
+            *faults.of_boxes,
+            *faults.of_wires,
+            *(partial(_on_node, fault) for fault in faults.of_nodes),
+        ]
+        while True:
+            yield from draws.sample(kinds, len(kinds))
+
+    async def _trouble_box(self, box: Box, deck: Iterator[BoxFault], until: float, draws: random.Random) -> None:
+        while await _rest(draws.uniform(1, 10), until):
+            await next(deck)(box, _length(draws, until))
+
+    async def _trouble_edges(self, until: float, draws: random.Random) -> None:
+        while await _rest(draws.uniform(2, 8), until):
+            edge = draws.choice(self._fleet.edges)
+            faults: list[Callable[[float], Awaitable[None]]] = [
+                partial(fault, edge.node) for fault in self._faults.of_nodes
+            ]
+            faults.append(partial(self._faults.cut_bucket, edge))
+            await draws.choice(faults)(_length(draws, until))
+
+    async def _trouble_store(self, until: float, draws: random.Random) -> None:
+        faults = [self._faults.kill, self._faults.pause, self._faults.brown_out]
+        for fault in itertools.cycle(draws.sample(faults, len(faults))):
+            if not await _rest(draws.uniform(10, 22), until):
+                return
+            await fault(self._fleet.store, draws.uniform(0, 9))
+
+    async def _ask_status(self, until: float) -> None:
+        while await _rest(1, until):
+            await self._console.run("status", "--json")
+
+    async def _all_on_one_box(self) -> bool:
+        status = await self._console.run("status", "--json")
+        return status.code == 0 and status.fields()["boxes"] == 1
+
+    async def _quiet(self) -> None:
+        """Waits for rebalancing to end, so that any later move is the outage's doing."""
+        calm = 0
+        for _ in range(30):
+            status = (await self._console.run("status", "--json")).fields()
+            whole = status.get("settled") and status["states"] == {"serving": len(self._fleet.boxes)}
+            calm = calm + 1 if whole else 0
+            if calm == 3:
+                return
+
+
+def _on_node(fault: Callable[[Node, float], Awaitable[None]], box: Box, seconds: float) -> Awaitable[None]:
+    return fault(box.node, seconds)
+
+
+def _length(draws: random.Random, until: float) -> float:
+    """Favours lengths near the leases of 3.5 s and 8 s, where a race is closest."""
+    seconds = draws.choice([draws.uniform(0, 5), draws.uniform(6, 11), draws.uniform(11, 25)])
+    return min(seconds, until - time.time() + 2)
+
+
+async def _rest(seconds: float, until: float) -> bool:
+    """Sleeps, and says whether there is time for more."""
+    await asyncio.sleep(min(seconds, until - time.time()))
+    return time.time() < until - 1

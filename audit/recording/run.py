@@ -1,0 +1,84 @@
+"""One recording, from an empty directory to a stopped fleet."""
+
+import asyncio
+import resource
+import shutil
+import signal
+import sys
+import time
+from collections.abc import Awaitable, Callable
+
+from audit.entries import Phase, Setup
+from audit.record import Journal
+from audit.recording import watch
+from audit.recording.faults import Faults
+from audit.recording.fleet import Fleet
+from audit.recording.load import Load
+from audit.recording.operators import Console, Operator
+from audit.recording.options import Options
+from audit.recording.phases import Phases
+
+
+async def record(options: Options) -> None:
+    """Writes a record into `options.out`. Whatever happens, no process is left behind."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    journal = Journal(options.out)
+    fleet = Fleet(options, journal)
+    run = asyncio.create_task(_run(options, fleet, journal))
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, run.cancel)
+    try:
+        await run
+    finally:
+        await fleet.stop()
+        others = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in others:
+            task.cancel()
+        await asyncio.gather(*others, return_exceptions=True)
+        journal.close()
+        shutil.rmtree(options.out / "disks", ignore_errors=True)
+
+
+async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
+    # One app in five has two hostnames.
+    hostnames = {f"site-{n}.test": f"app-{n - (n % 6 == 5)}" for n in range(options.hostnames)}
+    journal.add(Setup(options.seed, options.witness, options.real_apps, hostnames))
+    console = Console(fleet.operators.address, journal)
+    await _prepare(options, fleet, console, hostnames)
+    operators = [Operator(name, console, options.seed) for name in ("north", "south")]
+    changing = [hostname for operator in operators for hostname in operator.hostnames]
+    load = Load(fleet.edges, list(hostnames), changing, options.seed, journal)
+
+    async def phase(name: str, act: Callable[[], Awaitable[None]]) -> None:
+        print(f"audit: {name}", file=sys.stderr)
+        began = time.time()
+        await act()
+        dark = await load.sweep()
+        await load.finish()
+        journal.add(Phase(name, began, time.time(), dark))
+
+    await phase("start", fleet.start_nodes)
+    watchers = [load.run()]
+    for box in fleet.boxes:
+        watchers += [watch.watch_serving(box.node, journal), watch.watch_members(box.node, journal)]
+    for edge in fleet.edges:
+        watchers += [watch.watch_routes(edge.node, load.pick, journal), watch.watch_readiness(edge.node, journal)]
+    background = [asyncio.create_task(watcher) for watcher in watchers]
+    for name, act in Phases(options, fleet, Faults(console, journal), console, operators).in_order().items():
+        await phase(name, act)
+        await console.insist("hosts", "list", "--json")
+    for task in background:
+        if not task.cancel():
+            task.result()  # It can only have failed, and the record is then incomplete.
+    await load.finish()
+
+
+async def _prepare(options: Options, fleet: Fleet, console: Console, hostnames: dict[str, str]) -> None:
+    await console.insist("--version")
+    await fleet.start_store()
+    await console.insist("init", *([f"--slots={options.slots}"] if options.slots else []))
+    listing = options.out / "hostnames.csv"
+    listing.write_text("hostname,app\n" + "".join(f"{hostname},{app}\n" for hostname, app in hostnames.items()))
+    await console.insist("hosts", "import", str(listing))
+    if options.witness:
+        await console.insist("cluster", "set", "witness=on")

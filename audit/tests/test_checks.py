@@ -1,0 +1,212 @@
+"""Each check must fail on a record that breaks its promise, and pass what the documents allow."""
+
+import io
+import unittest
+from dataclasses import replace
+
+from audit.entries import (
+    STORE,
+    Ack,
+    Activity,
+    Command,
+    Entry,
+    Exit,
+    Fault,
+    Lookup,
+    Members,
+    Phase,
+    Readiness,
+    Serving,
+    StaleWrite,
+)
+from audit.judging import generations, liveness, one_server, operations, routing, saved, verdict
+from audit.judging.check import Check
+from audit.judging.history import History
+from audit.tests.sound import (
+    CLAIM,
+    COMMIT,
+    FLOOR,
+    RECORD,
+    RECOVERED,
+    SEAL,
+    SETUP,
+    WITNESSED,
+    beat,
+    bind,
+    doctored,
+    failed,
+    listing,
+    served,
+)
+
+Cases = dict[Check, dict[str, list[Entry]]]
+
+OLD_RUN = Activity(115, "tick", "first", "shop", "box-0", 1)
+WAKING = Fault("pause", "box-0", 100, 114.9)
+DELETE = Command(["apps", "delete", "shop"], 130, 131, 0)
+REPLACE = Command(["hosts", "add", "shop.test", "--app", "blog", "--replace"], 130, 131, 0)
+REMOVE = Command(["hosts", "remove", "shop.test"], 130, 131, 0)
+RESTORE = (Fault("backup", STORE, 115, 116), Fault("old-disk", STORE, 250, 285))
+LATE_CLAIM = bind(161, 10.5, "box-1", 2, 1)
+STALE_VIEW = Members("box-1", 146, 146.1, ["box-0'", "box-1'"])
+
+BROKEN: Cases = {
+    one_server.boxes_claim_only_what_they_hold: {
+        "after its seal": doctored(Serving("box-0", 108.5, 108.6, {"shop": 1})),
+        "before its claim": doctored(Serving("box-1", 108.5, 108.6, {"shop": 2})),
+    },
+    one_server.one_copy_runs: {
+        "an old run goes on": doctored(OLD_RUN),
+        "for more than an instant after a pause": doctored(WAKING, replace(OLD_RUN, at=117)),
+        "a waking run saves": doctored(WAKING, replace(OLD_RUN, what="saved")),
+        "a waking run gets a new request": doctored(WAKING, replace(OLD_RUN, what="request", request=110)),
+    },
+    generations.stored_generations_rise: {
+        "an older write lands": doctored(bind(125, 120.5, "box-0", 1, 2)),
+        "only this store would refuse it": doctored(StaleWrite(125, "apps/0", "box/box-0")),
+        "a new owner keeps the generation": doctored(bind(125, 120.5, "box-0", 2, 2)),
+        "the header is missing": doctored(replace(COMMIT, generation=None), without=(COMMIT,)),
+    },
+    generations.served_generations_rise: {
+        "it falls": doctored(served(125, "GET", "box-0", 1, 2)),
+        "two apps share it": doctored(replace(served(125, "GET", "box-1", 2, 2), app="blog")),
+    },
+    generations.routed_generations_rise: {
+        "it falls": doctored(Lookup("edge-0", "shop.test", 113, 113.1, 200, "shop", 0, "box-0", "box-0'", 1)),
+    },
+    generations.recovery_outranks_all: {
+        "it is issued again": doctored(*RESTORE, bind(290, 10.5, "box-0", 2, 1), without=(RECOVERED,)),
+    },
+    saved.acknowledged_writes_stand: {
+        "never applied": doctored(Ack("apps/0", "122", 122)),
+        "rolled back": doctored(bind(125, 109, "box-1", 2, 3)),
+        "lost, though older than the backup": doctored(
+            *RESTORE, Ack("apps/0", "109", 109), bind(290, 10.5, "box-1", FLOOR + 1, 1), without=(RECOVERED,)
+        ),
+    },
+    saved.stored_counts_rise: {
+        "an earlier commit lands": doctored(bind(125, 120.5, "box-1", 2, 1)),
+        "a claim drops the state": doctored(bind(125, 120.5, "box-1", 3, None)),
+    },
+    saved.answered_counts_were_stored: {"answered first": doctored(served(115, "POST", "box-1", 2, 2))},
+    saved.answered_counts_rise: {
+        "a stale read": doctored(served(125, "GET", "box-1", 2, 1)),
+        "a lost update": doctored(replace(served(120, "POST", "box-1", 2, 2), id=7)),
+        "a stale read from an old disk": doctored(*RESTORE, served(255, "GET", "box-1", 2, 1)),
+        "recovery loses more than the backup": doctored(*RESTORE, served(295, "GET", "box-1", FLOOR + 1, 0)),
+    },
+    saved.counts_have_causes: {
+        "a refused POST counted": doctored(served(125, "GET", "box-1", 2, 3)),
+        "deleted state is inherited": doctored(DELETE, served(140, "GET", "box-1", 3, 2)),
+    },
+    liveness.only_the_silent_are_sealed: {
+        "within its lease": doctored(beat(107.9, "box-0", "SEALED", by="box-1")),
+        "within the short lease": doctored(WITNESSED, beat(103, "box-0", "SEALED", by="box-1"), without=(SETUP,)),
+        "a healthy box on the short lease": doctored(
+            WITNESSED, beat(305, "box-1", "SEALED", by="box-2"), without=(SETUP,)
+        ),
+    },
+    liveness.only_the_sealed_are_dropped: {"before the seal": doctored(Members("box-1", 105, 105.1, ["box-1'"]))},
+    liveness.deaths_are_known: {"after 46 s": doctored(STALE_VIEW)},
+    liveness.orphans_are_rebound: {
+        "after 61 s": doctored(LATE_CLAIM, without=(CLAIM, COMMIT)),
+        "never": doctored(without=(CLAIM, COMMIT, RECOVERED)),
+    },
+    liveness.edges_serve_everything_again: {"one stays dark": doctored(Phase("survivor", 200, 270, ["shop.test"]))},
+    routing.replies_come_from_the_owner: {
+        "the old owner": doctored(served(115, "GET", "box-0", 1, 1)),
+        "the heir, too soon": doctored(served(105, "GET", "box-1", 2, 1)),
+    },
+    routing.replies_come_from_the_right_app: {
+        "after --replace": doctored(REPLACE, served(132, "GET", "box-1", 2, 2)),
+        "long after removal": doctored(REMOVE, served(150, "GET", "box-1", 2, 2)),
+        "404 for a known name": doctored(failed(125, "GET", 404, "unknown-hostname")),
+    },
+    routing.lookups_name_an_owner: {
+        "long dead": doctored(Lookup("edge-1", "shop.test", 130, 130.1, 200, "shop", 0, "box-0", "box-0'", 1)),
+        "not yet claimed": doctored(Lookup("edge-1", "shop.test", 105, 105.1, 200, "shop", 0, "box-1", "box-1'", 2)),
+    },
+    routing.failures_are_explained: {
+        "no reason": doctored(failed(105, "GET", 503)),
+        "no reply from a healthy edge": doctored(failed(105, "GET", 0)),
+        "an undocumented status": doctored(failed(105, "GET", 500)),
+    },
+    routing.apps_see_a_request_once: {
+        "refused, but seen": doctored(replace(OLD_RUN, what="request", request=104)),
+        "seen twice": doctored(replace(OLD_RUN, what="request", request=10)),
+    },
+    routing.nothing_leaks_to_apps: {"a key": doctored(replace(OLD_RUN, what="start", leaks=["AWS_ACCESS_KEY_ID"]))},
+    operations.an_outage_moves_nothing: {
+        "a seal": doctored(beat(51, "box-0", "SEALED", by="box-1")),
+        "a move": doctored(bind(55, 10.5, "box-1", 2, 1)),
+    },
+    operations.edges_stay_ready_in_an_outage: {"unfit": doctored(Readiness("edge-0", 45, 503))},
+    operations.planned_moves_fail_nothing: {"a refusal": doctored(failed(12, "GET", 503, "no-owner"))},
+    operations.a_second_agent_waits: {"it seals the first": doctored(beat(12.5, "box-0", "SEALED"))},
+    operations.drained_boxes_stay_empty: {"it serves": doctored(Serving("box-1", 73, 73.1, {"shop": 1}))},
+    operations.status_reports_the_dark: {"it exits 0": doctored(Command(["status"], 108.3, 108.7, 0))},
+    operations.the_catalog_is_as_commanded: {"a change is lost": doctored(REPLACE, listing(140, "shop"))},
+    operations.nodes_exit_as_documented: {
+        "a crash": doctored(Exit("box-1", 150, 1)),
+        "SIGTERM gives 143": doctored(Fault("terminate", "box-1", 149, 152), Exit("box-1", 150, 143)),
+    },
+}
+
+ALLOWED: Cases = {
+    one_server.one_copy_runs: {"a frozen machine wakes for an instant": doctored(WAKING, OLD_RUN)},
+    saved.acknowledged_writes_stand: {
+        "a restore loses what followed the backup": doctored(
+            *RESTORE, bind(290, 109, "box-1", FLOOR + 1, 1), without=(RECOVERED,)
+        ),
+    },
+    saved.answered_counts_rise: {
+        "deletion starts afresh": doctored(DELETE, served(140, "GET", "box-1", 3, 0)),
+        "recovery goes on from the backup": doctored(*RESTORE, served(295, "GET", "box-1", FLOOR + 1, 1)),
+    },
+    saved.counts_have_causes: {
+        "a 504 may count": doctored(failed(105, "POST", 504), served(125, "GET", "box-1", 2, 3))
+    },
+    liveness.only_the_silent_are_sealed: {
+        "the short lease": doctored(WITNESSED, beat(104, "box-0", "SEALED", by="box-1"), without=(SETUP, SEAL)),
+    },
+    liveness.deaths_are_known: {"just after an outage": doctored(STALE_VIEW, Fault("kill", STORE, 101, 140))},
+    liveness.orphans_are_rebound: {
+        "after an outage": doctored(LATE_CLAIM, Fault("kill", STORE, 101, 140), without=(CLAIM, COMMIT)),
+    },
+    routing.replies_come_from_the_right_app: {
+        "a failed command may have done nothing": doctored(
+            replace(REPLACE, code=-9), served(160, "GET", "box-1", 2, 2)
+        ),
+    },
+}
+
+
+class ChecksTest(unittest.TestCase):
+    """Runs the cases above."""
+
+    def test_the_sound_record_passes_and_exercises_every_check(self) -> None:
+        """Otherwise the doctored ones would prove nothing."""
+        out = io.StringIO()
+        self.assertTrue(verdict.report(doctored(), out), out.getvalue())
+
+    def test_every_check_fails_when_its_promise_is_broken(self) -> None:
+        """No check is without such a case, and each case fails the whole audit."""
+        self.assertEqual(set(verdict.CHECKS), set(BROKEN))
+        for check, cases in BROKEN.items():
+            for name, entries in cases.items():
+                with self.subTest(check=check.__name__, case=name):
+                    self.assertTrue(any(check(History(entries))))
+                    self.assertFalse(verdict.report(entries, io.StringIO()))
+
+    def test_documented_exceptions_pass(self) -> None:
+        """Each of these differs from a broken case only by its excuse."""
+        for check, cases in ALLOWED.items():
+            for name, entries in cases.items():
+                with self.subTest(check=check.__name__, case=name):
+                    self.assertEqual([], list(filter(None, check(History(entries)))))
+
+    def test_a_check_with_nothing_to_examine_fails_the_audit(self) -> None:
+        """A recorder that has gone blind must not pass."""
+        out = io.StringIO()
+        self.assertFalse(verdict.report(doctored(without=tuple(e for e in RECORD if isinstance(e, Ack))), out))
+        self.assertIn("UNTESTED acknowledged_writes_stand", out.getvalue())
