@@ -58,8 +58,9 @@ public final class NameClaim {
             }
             boolean bucketStumbled = context.elapsed(began, DEFERENCE);
             if (silence == null || !silence.tag().equals(found.tag()) || bucketStumbled) {
-                silence = new Silence(found.tag(), found.modified(), context.now());
+                silence = Silence.first(found.tag(), found.modified(), found.now(), context.now());
             }
+            silence = silence.at(found.now());
             judge(found, Beat.decode(found.body()).orElse(null), silence);
         });
     }
@@ -68,7 +69,7 @@ public final class NameClaim {
         Duration wait = beat == null
                 ? Timings.LONGEST_LEASE
                 : beat.state() == BoxState.COLLECTED ? COLLECTION : beat.lease().plus(DEFERENCE);
-        boolean over = quiet.outlasts(wait, found.now(), context.now());
+        boolean over = quiet.outlasts(wait, context.now());
         if (beat == null && over) {
             vacate(found.tag(), List.of(), 0);
         } else if (beat != null && (beat.state() == BoxState.SEALED || (beat.isSealed() && over))) {

@@ -39,7 +39,7 @@ final class Collector {
         return Beat.signalsSeal(sighting.signal)
                 && !sighting.busy
                 && sighting.silence != null
-                && watch.storeNow().since(sighting.silence.stamped()).compareTo(KEEP_SEALED) > 0
+                && sighting.silence.age().compareTo(KEEP_SEALED) > 0
                 && (!sighting.isRead() || sighting.beat() != null)
                 && watch.member(sighting.box) == null;
     }

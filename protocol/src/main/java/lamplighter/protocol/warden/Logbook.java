@@ -95,7 +95,7 @@ final class Logbook {
         Silence own = sighting.silence;
         if (own != null && own.tag().equals(new ETag(entry.tag()))) {
             LocalTick since = now.minus(Duration.ofMillis(entry.stoodMillis()));
-            sighting.silence = new Silence(own.tag(), own.stamped(), own.since().orEarlier(since));
+            sighting.silence = own.watchedSince(since);
         }
     }
 }

@@ -69,8 +69,7 @@ final class Sealer {
                 due = (notice == null ? due : due.orLater(notice.at())).plus(deference);
                 if (now.isBefore(due)) {
                     next = next.orEarlier(due);
-                } else if (silence.outlasts(lease, watch.storeNow(), now)
-                        && hadItsChance(silence, lease, notice, timings)) {
+                } else if (silence.outlasts(lease, now) && hadItsChance(silence, lease, notice, timings)) {
                     seal(sighting, beat, lease, notice != null);
                 }
             }

@@ -49,10 +49,10 @@ final class Sighting {
         signalSince = now;
     }
 
-    void saw(ETag tag, StoreTime stamped, int newSignal, LocalTick now) {
-        if (silence == null || !silence.tag().equals(tag)) {
-            silence = new Silence(tag, stamped, now);
-        }
+    void saw(ETag tag, StoreTime stamped, StoreTime storeNow, int newSignal, LocalTick now) {
+        silence = silence != null && silence.tag().equals(tag)
+                ? silence.at(storeNow)
+                : Silence.first(tag, stamped, storeNow, now);
         signals(newSignal, now);
     }
 

@@ -74,8 +74,7 @@ final class Watch {
                 .plusSeconds(1);
         // The stamp speaks for a warden that has only just begun to watch.
         return silence != null
-                && (context.elapsed(silence.since(), due)
-                        || storeNow.since(silence.stamped()).compareTo(due.plusSeconds(2)) > 0);
+                && (context.elapsed(silence.since(), due) || silence.age().compareTo(due.plusSeconds(2)) > 0);
     }
 
     void sweep(Runnable done) {
@@ -87,7 +86,7 @@ final class Watch {
                 Sighting sighting = of(entry.key().substring(Beat.PREFIX.length()));
                 if (!began.isBefore(sighting.asOf)) {
                     sighting.asOf = began;
-                    sighting.saw(entry.tag(), entry.modified(), Beat.signalOfSize(entry.size()), now);
+                    sighting.saw(entry.tag(), entry.modified(), storeNow, Beat.signalOfSize(entry.size()), now);
                 }
             }
             if (page.continuation() == null) {
@@ -119,7 +118,7 @@ final class Watch {
             switch (outcome) {
                 case Pursuit.Landed(ETag tag, StoreTime at) -> {
                     sighting.asOf = context.now();
-                    sighting.saw(tag, at, next.signal(), context.now());
+                    sighting.saw(tag, at, at, next.signal(), context.now());
                     sighting.read = new Sighting.Read(next, tag, epoch, context.now());
                     landed.run();
                 }
@@ -143,7 +142,7 @@ final class Watch {
             sighting.read = new Sighting.Read(null, null, epoch, now);
         } else {
             storeNow = found.now();
-            sighting.saw(found.tag(), found.modified(), Beat.signalOfSize(found.body().length), now);
+            sighting.saw(found.tag(), found.modified(), storeNow, Beat.signalOfSize(found.body().length), now);
             Beat beat = Beat.decode(found.body())
                     .filter(read -> read.profile().box().equals(sighting.box))
                     .orElse(null);
