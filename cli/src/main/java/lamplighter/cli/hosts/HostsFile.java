@@ -72,7 +72,7 @@ final class HostsFile {
     }
 
     private void readRow(List<String> cells, long line) {
-        if (cells.isEmpty() || cells.getFirst().startsWith("#") || cells.equals(layout.header())) {
+        if (cells.isEmpty() || isRemark(cells) || cells.equals(layout.header())) {
             return;
         }
         if (layout.header().isEmpty() && cells.size() > 1) {
@@ -94,6 +94,12 @@ final class HostsFile {
                     .formatted(written));
         }
         add(new Assignment(hostname, app.isEmpty() ? null : AppName.check(app)), line);
+    }
+
+    /** A row number such as #1 in a first column does not make a row with a hostname a remark. */
+    private boolean isRemark(List<String> cells) {
+        return cells.getFirst().startsWith("#")
+                && (hostnameColumn == 0 || cell(cells, hostnameColumn).isEmpty());
     }
 
     private void add(Assignment assignment, long line) {

@@ -54,7 +54,7 @@ final class Salvage {
                     floor = Math.max(
                             Math.max(highest, remains.version()) + 1,
                             listing.now().epochMillis());
-                    return session.paced(
+                    return session.pacedEagerly(
                                     IntStream.range(0, slots).boxed().toList(), "Checking slots", progress, this::check)
                             .thenCompose(_ -> session.paced(
                                     broken.keySet(), "Replacing slots", progress, slot -> replace(slot, listing.now())))

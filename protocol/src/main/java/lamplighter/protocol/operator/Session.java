@@ -27,6 +27,12 @@ import lamplighter.protocol.time.Spans;
 /** What an operator's actions share while they run: a patient context, the roster, the catalog, and a pace. */
 final class Session {
     private static final int CALLS_AT_ONCE = 256;
+    /** Of the requests that beats and polls leave over. The rest is for claims, which a failure may need at any time. */
+    private static final double USUAL_SHARE = 0.5;
+
+    private static final double EAGER_SHARE = 0.9;
+    private static final double THROTTLED_SHARE = 0.2;
+
     private static final Duration POLL = Duration.ofMillis(200);
 
     private final Patience patience;
@@ -40,7 +46,7 @@ final class Session {
         patience = new Patience(outer, this::fail);
         context = patience.context();
         rosters = new RosterFollower(context, () -> {});
-        catalogs = new CatalogReader(context, this::turn);
+        catalogs = new CatalogReader(context, () -> turn(USUAL_SHARE));
     }
 
     /** Runs the work in a session of its own, and leaves nothing running afterwards. */
@@ -117,22 +123,34 @@ final class Session {
     /** Runs a task of about one request for each item, slowly enough to leave the fleet its beats and claims. */
     <T> CompletableFuture<Void> paced(
             Collection<T> items, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
-        return paced(items, CALLS_AT_ONCE, stage, progress, task);
+        return paced(items, CALLS_AT_ONCE, USUAL_SHARE, stage, progress, task);
+    }
+
+    /** As above, for tasks of exactly one request that the fleet itself is waiting for. */
+    <T> CompletableFuture<Void> pacedEagerly(
+            Collection<T> items, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
+        return paced(items, CALLS_AT_ONCE, EAGER_SHARE, stage, progress, task);
     }
 
     /** As above, for pages: fewer at once, since each is large. */
     CompletableFuture<Void> pacedPages(
             Collection<PageRef> pages, String stage, Progress progress, Function<PageRef, CompletableFuture<?>> task) {
-        return paced(pages, CatalogReader.PAGES_AT_ONCE, stage, progress, task);
+        return paced(pages, CatalogReader.PAGES_AT_ONCE, USUAL_SHARE, stage, progress, task);
     }
 
     private <T> CompletableFuture<Void> paced(
-            Collection<T> items, int atOnce, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
+            Collection<T> items,
+            int atOnce,
+            double share,
+            String stage,
+            Progress progress,
+            Function<T, CompletableFuture<?>> task) {
         int[] done = {0};
         return Fanout.each(
                 items,
                 atOnce,
-                item -> turn().thenCompose(_ -> task.apply(item))
+                item -> turn(share)
+                        .thenCompose(_ -> task.apply(item))
                         .thenRun(() -> progress.update(stage, ++done[0], items.size())));
     }
 
@@ -151,12 +169,15 @@ final class Session {
                 }));
     }
 
-    /** Books one request, and says how long it must wait. A fleet with no members has no claims to leave room for. */
+    /** Books one request, and says how long it must wait. */
     Duration takeTurn() {
+        return takeTurn(USUAL_SHARE);
+    }
+
+    private Duration takeTurn(double wanted) {
         Roster roster = rosters.roster();
         LocalTick now = context.now();
-        double share =
-                context.climate().throttling(now) ? 0.2 : roster.members().isEmpty() ? 0.9 : 0.5;
+        double share = context.climate().throttling(now) ? THROTTLED_SHARE : wanted;
         LocalTick mine = nextTurn.orLater(now);
         nextTurn = mine.plus(Spans.ofSeconds(1 / (share * roster.timings().spareRate())));
         return mine.since(now);
@@ -172,8 +193,8 @@ final class Session {
         return rosters.roster();
     }
 
-    private CompletableFuture<Void> turn() {
-        Duration wait = takeTurn();
+    private CompletableFuture<Void> turn(double share) {
+        Duration wait = takeTurn(share);
         return wait.isZero() ? Futures.done() : Futures.sleep(context, wait);
     }
 

@@ -45,7 +45,7 @@ final class Slots {
         List<Integer> unopened = IntStream.range(session.rosters().roster().slots(), count)
                 .boxed()
                 .toList();
-        return session.paced(unopened, "Creating slots", progress, this::create)
+        return session.pacedEagerly(unopened, "Creating slots", progress, this::create)
                 .thenCompose(_ -> session.amendRoster(
                         roster -> roster.slots() < count ? Optional.of(Change.opening(count)) : Optional.empty()));
     }

@@ -1,0 +1,120 @@
+package lamplighter.cli.hosts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lamplighter.protocol.catalog.AppName;
+import lamplighter.protocol.catalog.Hostname;
+import lamplighter.protocol.operator.Assignment;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HostsFileTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "hostname,app\na.example,shop\nb.example,\n",
+                "\uFEFFhostname,app\r\na.example,shop\r\nb.example,\r\n",
+                "hostname,app\ra.example,shop\rb.example",
+                "hostname;app\na.example;shop\nb.example;\n",
+                "hostname\tapp\na.example\tshop\nb.example\t\n",
+                "\"hostname\",\"app\"\n\"a.example\",\"shop\"\n\"b.example\",\"\"\n",
+                "\nhostname,app\n\na.example,shop\n,\n  \nb.example\n,,\n",
+                "Customers, as of \"March\n\nHostname;App\na.example;shop\nb.example\n",
+                "sep=;\nHOST NAME;APP;;\nA.EXAMPLE.;shop;;\nb.example;;;\n",
+                " hostname , app \n a.example\u00a0, \"shop\" \nb.example , \n",
+                "note,app,hostname\n\"two\nlines\",shop,a.example\n,,b.example\n",
+                "number,hostname,app\n#1,a.example,shop\n#2,b.example,\n",
+                "hostname,app\na.example,shop\n# a remark\nhostname,app\nb.example\na.example,shop\n"
+            })
+    void aTableIsReadAsPeopleSaveIt(String text) {
+        var file = new HostsFile(text);
+
+        assertThat(file.problems()).isEmpty();
+        assertThat(file.assignments())
+                .containsExactly(new Assignment("a.example", "shop"), new Assignment("b.example", null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a.example\nb.example",
+                "\uFEFFa.example\r\n\r\n B.example. \r\n",
+                "# ours\n\"a.example\"\nb.example\n",
+                "a.example;;\nb.example;;\n",
+                "Our domains\nHostname\na.example\nb.example\n",
+                "hostname\na.example\nhostname\nb.example\n"
+            })
+    void soIsAList(String text) {
+        var file = new HostsFile(text);
+
+        assertThat(file.problems()).isEmpty();
+        assertThat(file.assignments())
+                .containsExactly(new Assignment("a.example", null), new Assignment("b.example", null));
+    }
+
+    @Test
+    void whatCouldBeMisreadIsAProblemThatNamesItsLine() {
+        assertProblem("a.example\n\nb..example\n", "line 3: 'b..example' is not a hostname");
+        assertProblem("a.example,shop\n", "line 1: a file with several columns needs the header");
+        assertProblem("Domains\na.example\n", "line 1: 'Domains' has no dot");
+        assertProblem("hostname,app\na.example,x\nTotal,1\n", "line 3: 'Total' has no dot");
+        assertProblem("a.example\nhostname\nb.example\n", "line 1: 'a.example' stands above the header");
+        assertProblem("hostname,app,App\n", "line 1: two columns are named app");
+        assertProblem("hostname,app\na.example,x,y\n", "line 2: it has more columns");
+        assertProblem("hostname,app\n,shop\n", "line 2: the hostname is missing");
+        assertProblem("hostname,app\na.example,=cmd()\n", "line 2: '=cmd()' is not an app name");
+        assertProblem(
+                "hostname,app\na.example,x\nA.example,y\n",
+                "line 3: a.example is given to app y here, but to app x on line 2");
+        assertProblem("Title\nhostname,note\na.example,\"two\nlines\"\n\"b.example\n", "line 5: a quote is not closed");
+    }
+
+    @Test
+    void aMisspeltColumnIsPointedOut() {
+        assertThat(new HostsFile("hostname,application\na.example,shop\n").ignoredColumns())
+                .containsExactly("application");
+    }
+
+    @Property(tries = 3000)
+    void anyTextGivesValidNamesOrProblems(@ForAll("fragments") List<String> fragments) {
+        var file = new HostsFile(String.join("", fragments));
+
+        assertThat(file.problems()).allMatch(problem -> problem.matches("line [1-9]\\d*: .+"));
+        assertThat(file.assignments()).allSatisfy(assignment -> {
+            assertThat(Hostname.normalise(assignment.hostname())).isEqualTo(assignment.hostname());
+            assertThat(AppName.isValid(assignment.appOrDefault())).isTrue();
+        });
+    }
+
+    @Provide
+    Arbitrary<List<String>> fragments() {
+        return Arbitraries.of(
+                        "hostname",
+                        "app",
+                        "a.example",
+                        "*.b.example",
+                        "ü",
+                        ",",
+                        ";",
+                        "\t",
+                        "\"",
+                        "\n",
+                        "\r",
+                        " ",
+                        "#",
+                        "\0")
+                .list()
+                .ofMaxSize(20);
+    }
+
+    private static void assertProblem(String text, String start) {
+        assertThat(new HostsFile(text).problems()).singleElement().asString().startsWith(start);
+    }
+}

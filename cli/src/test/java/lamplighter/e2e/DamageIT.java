@@ -1,0 +1,144 @@
+package lamplighter.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A damaged bucket stops the serving with a reason, and {@code recover} brings it back above every generation. */
+@Execution(ExecutionMode.CONCURRENT)
+class DamageIT {
+    private static final String SHOP = "shop.example";
+
+    @TempDir
+    Path dir;
+
+    private Cluster cluster;
+    private Daemon edge;
+
+    @BeforeEach
+    void aFleetThatServes() {
+        cluster = Cluster.start(dir);
+        cluster.box("a");
+        edge = cluster.edge("edge");
+        cluster.ok("hosts", "add", SHOP, "second.example", "third.example");
+        edge.served(SHOP);
+        edge.increment(SHOP);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void theStoreComesBackWithAnOldDisk() throws IOException {
+        cluster.store().kill();
+        Path backup = copy(cluster.storeDisk(), dir.resolve("backup"));
+        cluster.startStore();
+        long backedUp = generation(edge.served(SHOP));
+        cluster.ok("hosts", "remove", SHOP);
+        cluster.ok("hosts", "add", SHOP, "--app", SHOP);
+        long forgotten = generation(edge.served(SHOP, answer -> generation(answer) > backedUp));
+
+        swapDisk(backup);
+
+        assertStopped();
+        cluster.ok("recover");
+        assertServedAbove(forgotten, 1);
+    }
+
+    @Test
+    void theStoreComesBackWithAnEmptyDisk() throws IOException {
+        long forgotten = generation(edge.served(SHOP));
+        Path export = Files.writeString(dir.resolve("export.csv"), cluster.ok("hosts", "export"));
+
+        swapDisk(Files.createDirectory(dir.resolve("empty")));
+
+        assertStopped();
+        assertThat(cluster.ok("recover")).contains("import your list again");
+        cluster.ok("hosts", "import", export.toString());
+        assertServedAbove(forgotten, 0);
+    }
+
+    @Test
+    void slotsTheRosterAndTheCatalogAreDeletedOrCorrupt() throws IOException {
+        long before = generation(edge.served(SHOP));
+        Path export = Files.writeString(dir.resolve("export.csv"), cluster.ok("hosts", "export"));
+        edge.served("second.example");
+        edge.served("third.example");
+
+        try (var shelf = cluster.shelf()) {
+            shelf.delete("apps/1");
+            shelf.overwrite("apps/2", "not a binding");
+            for (String hostname : List.of("second.example", "third.example")) {
+                assertThat(edge.request("POST", hostname, "/").statusCode()).isNotEqualTo(200);
+                edge.awaitReply(hostname, reply -> reply.statusCode() == 503);
+                assertThat(cluster.json("hosts", "show", hostname)
+                                .path("why_dark")
+                                .asText())
+                        .contains("missing or corrupt");
+            }
+            assertThat(edge.request("GET", SHOP, "/").statusCode())
+                    .as("the undamaged slot")
+                    .isEqualTo(200);
+
+            shelf.overwrite("catalog/head", "not a head");
+            assertStopped();
+            shelf.overwrite("roster", "not a roster");
+        }
+
+        assertThat(cluster.ok("recover")).contains("2 slots were missing or corrupt", "the roster was lost");
+        cluster.ok("hosts", "import", export.toString());
+        assertServedAbove(before, 1);
+        assertThat(generation(edge.served("third.example"))).isGreaterThan(before);
+    }
+
+    private void assertStopped() {
+        edge.awaitReply(
+                SHOP,
+                reply -> reply.statusCode() == 503
+                        && reply.headers()
+                                .firstValue("Lamplighter-Refused")
+                                .orElse("")
+                                .contains("damage"));
+        assertThat(edge.log()).contains("lamplighter recover");
+    }
+
+    private void assertServedAbove(long generation, int count) {
+        JsonNode answer = edge.served(SHOP);
+        assertThat(generation(answer)).isGreaterThan(generation);
+        assertThat(answer.path("count").asInt()).isEqualTo(count);
+        cluster.awaitSettled(1);
+    }
+
+    private void swapDisk(Path replacement) throws IOException {
+        cluster.store().kill();
+        Files.move(cluster.storeDisk(), dir.resolve("failed"));
+        Files.move(replacement, cluster.storeDisk());
+        cluster.startStore();
+    }
+
+    private static Path copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+        return to;
+    }
+
+    private static long generation(JsonNode answer) {
+        return answer.path("generation").asLong();
+    }
+}

@@ -1,0 +1,74 @@
+package lamplighter.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows what {@code up} prints, as a newcomer would. */
+class UpIT {
+    private static final String SAMPLE = "app-1.example.com";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void theTourWorksAndTheCounterOutlastsARestart() {
+        Daemon first = up("first.log");
+        try {
+            JsonNode before = first.increment(SAMPLE);
+
+            ProcessHandle.of(Long.parseLong(printed(first, "kill -9 (\\d+)")))
+                    .orElseThrow()
+                    .destroyForcibly();
+
+            JsonNode after = first.served(SAMPLE, answer -> !answer.path("box").equals(before.path("box")));
+            assertThat(after.path("generation").asLong())
+                    .isGreaterThan(before.path("generation").asLong());
+            assertThat(after.path("count").asInt()).isEqualTo(1);
+
+            List<ProcessHandle> children = first.process().descendants().toList();
+            assertThat(first.terminate()).isZero();
+            await().atMost(Cluster.PATIENCE).until(() -> children.stream().noneMatch(ProcessHandle::isAlive));
+        } finally {
+            first.powerOff();
+        }
+
+        Daemon second = up("second.log");
+        try {
+            assertThat(second.served(SAMPLE).path("count").asInt()).isEqualTo(1);
+        } finally {
+            second.powerOff();
+        }
+    }
+
+    /** The result's listener is the edge's. */
+    private Daemon up(String logName) {
+        Path log = dir.resolve(logName);
+        String port =
+                Integer.toString(URI.create("http://" + Launcher.freeAddress()).getPort() + 500);
+        Process process = new Launcher(dir, Map.of()).start(log, "up", "--boxes", "2", "--dir", "demo", "--port", port);
+        var starting = new Daemon("up", process, "", "", log);
+        try {
+            await().atMost(Cluster.PATIENCE.multipliedBy(3))
+                    .until(() -> !process.isAlive() || starting.log().contains("Ctrl-C stops"));
+            return new Daemon("up", process, printed(starting, "curl .* http://([0-9.:]+)/"), "", log);
+        } catch (RuntimeException | AssertionError e) {
+            starting.powerOff();
+            throw e;
+        }
+    }
+
+    private static String printed(Daemon up, String pattern) {
+        var match = Pattern.compile(pattern).matcher(up.log());
+        assertThat(match.find()).as("%s in: %s", pattern, up.log()).isTrue();
+        return match.group(1);
+    }
+}
