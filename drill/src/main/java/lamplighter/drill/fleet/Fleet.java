@@ -20,10 +20,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import lamplighter.drill.observe.Http;
+import lamplighter.drill.observe.StoreMeter;
 import lamplighter.drill.record.Json;
 import lamplighter.drill.record.RecordDir;
+import lamplighter.drill.record.Recorder;
 import lamplighter.drill.record.Time;
-import lamplighter.drill.scenario.Action;
 import lamplighter.drill.scenario.Role;
 import lamplighter.drill.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ public final class Fleet implements AutoCloseable {
     private final Http http = new Http("fleet", 5 * Time.SECOND, 1_000);
     private final EventLoopGroup relays =
             new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("relay", true), NioIoHandler.newFactory());
+    private final String secretKey = UUID.randomUUID().toString();
+    private final Layout layout;
     private final Random skews;
     private final Map<String, Integer> boxesNamed = new HashMap<>();
     private final List<Machine> machines = new CopyOnWriteArrayList<>();
@@ -55,11 +58,12 @@ public final class Fleet implements AutoCloseable {
     public Fleet(Path program, Layout layout, @Nullable Path appCommand, RecordDir dir, Consumer<String> trouble)
             throws IOException {
         this.trouble = trouble;
+        this.layout = layout;
         scenario = layout.scenario();
         appArguments = appCommand == null ? List.of("--demo-app") : List.of("--app-command", appCommand.toString());
         work = Files.createDirectories(dir.work());
         skews = new Random(scenario.seed());
-        String secretKey = UUID.randomUUID().toString();
+
         launcher = new Launcher(
                 program,
                 dir.logs(),
@@ -90,6 +94,10 @@ public final class Fleet implements AutoCloseable {
         return control;
     }
 
+    public StoreMeter meterStore(Recorder recorder) {
+        return new StoreMeter(store.nodes().getFirst().listen(), secretKey, recorder);
+    }
+
     public List<Machine> machines() {
         return machines;
     }
@@ -102,7 +110,7 @@ public final class Fleet implements AutoCloseable {
     public synchronized Machine addBoxes(String pool, int count) {
         var boxes = new ArrayList<Node>();
         while (boxes.size() < count) {
-            boxes.add(boxNode("%s-%04d".formatted(pool, boxesNamed.merge(pool, 1, Integer::sum)), pool));
+            boxes.add(boxNode(pool, boxesNamed.merge(pool, 1, Integer::sum)));
         }
         return add(Role.BOX, pool, boxes);
     }
@@ -170,13 +178,14 @@ public final class Fleet implements AutoCloseable {
         return new Node(name, host, work.resolve(name), nodeArguments(Role.EDGE, name, pool, host), null);
     }
 
-    private Node boxNode(String name, String pool) {
+    private Node boxNode(String pool, int number) {
+        String name = "%s-%04d".formatted(pool, number);
         Addresses.Host host = addresses.next();
         Path data = work.resolve(name);
         List<String> arguments = nodeArguments(Role.BOX, name, pool, host);
         arguments.add("--data=" + data);
         arguments.addAll(appArguments);
-        if (!mayBeCutFromEdges(pool)) {
+        if (number > layout.relayed(pool)) {
             return new Node(name, host, data, arguments, null);
         }
         arguments.add("--advertise=" + text(host.relay()));
@@ -194,13 +203,6 @@ public final class Fleet implements AutoCloseable {
                 "--clock-skew=" + skewMs + "ms"));
         arguments.addAll(bucket);
         return arguments;
-    }
-
-    private boolean mayBeCutFromEdges(String pool) {
-        return scenario.events().stream()
-                .anyMatch(event -> event.action() == Action.CUT_EDGES
-                        && event.target() != null
-                        && event.target().covers(pool));
     }
 
     @Override

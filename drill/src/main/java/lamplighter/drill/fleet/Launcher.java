@@ -24,6 +24,7 @@ final class Launcher implements AutoCloseable {
     private final Map<String, String> environment;
     private final Set<ProcessHandle> started = ConcurrentHashMap.newKeySet();
     private final ReentrantReadWriteLock closing = new ReentrantReadWriteLock();
+    private final Janitor janitor = new Janitor();
     private volatile boolean closed;
 
     Launcher(Path program, Path logs, Map<String, String> environment) throws IOException {
@@ -33,9 +34,12 @@ final class Launcher implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "drill-cleanup"));
     }
 
-    /** Starts a node. Its output is appended to the log of that name. */
+    /**
+     * Starts a node, and appends its output to the log of that name. It gets a session of its own: Linux shares the CPU
+     * out by session, and wakes the stopped members of a process group when the shell that made it exits.
+     */
     Process start(String log, List<String> arguments) {
-        var command = new ArrayList<>(List.of(program.toString()));
+        var command = new ArrayList<>(List.of("setsid", program.toString()));
         command.addAll(arguments);
         var builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
@@ -50,6 +54,8 @@ final class Launcher implements AutoCloseable {
             }
             Process process = builder.start();
             started.add(process.toHandle());
+            janitor.inTheEnd(Signal.KILL, process.toHandle());
+            var _ = process.onExit().thenRun(() -> janitor.inTheEnd(Signal.NONE, process.toHandle()));
             return process;
         } catch (IOException e) {
             throw new DrillFailure("cannot start " + program + ": " + e.getMessage());
@@ -72,6 +78,11 @@ final class Launcher implements AutoCloseable {
     /** Keeps track of processes that are about to lose their parent. */
     void adopt(Collection<ProcessHandle> processes) {
         started.addAll(processes);
+    }
+
+    /** Makes sure that a guard or an app does not stay frozen for ever. */
+    void froze(ProcessHandle descendant) {
+        janitor.inTheEnd(Signal.CONT, descendant);
     }
 
     boolean isClosed() {
@@ -108,6 +119,8 @@ final class Launcher implements AutoCloseable {
                 List.copyOf(started).forEach(process -> started.addAll(tree.family(process)));
             } while (started.size() > known);
             started.forEach(Signal.KILL::sendTo);
+            started.forEach(process -> janitor.inTheEnd(Signal.NONE, process));
+            janitor.dismiss();
             started.clear();
         } finally {
             closing.writeLock().unlock();

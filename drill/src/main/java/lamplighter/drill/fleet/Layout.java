@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import lamplighter.drill.scenario.Action;
 import lamplighter.drill.scenario.Role;
 import lamplighter.drill.scenario.Scenario;
 import lamplighter.drill.scenario.Scenario.Event;
@@ -22,6 +23,9 @@ public record Layout(Scenario scenario, int boxesPerProcess) {
 
     /** An event that signals more boxes than this takes whole groups. */
     private static final int MOST_SINGLE_VICTIMS = 150;
+
+    /** Leaves a choice, even if other events have taken some. */
+    private static final int RELAYED_PER_VICTIM = 3;
 
     /** One box a process if this machine has room for that. */
     public static Layout fitting(Scenario scenario) {
@@ -44,6 +48,19 @@ public record Layout(Scenario scenario, int boxesPerProcess) {
             sizes.add(Math.min(left, boxesPerProcess));
         }
         return sizes;
+    }
+
+    /** How many of the pool's boxes sit behind a relay, so that they can be cut from the edges. Relays cost descriptors. */
+    long relayed(String pool) {
+        long relayed = 0;
+        for (Event event : scenario.events()) {
+            Target target = event.target();
+            if (event.action() == Action.CUT_EDGES && target != null && target.covers(pool)) {
+                boolean anyWillDo = target.pick() == Scenario.Pick.RANDOM && target.count() > 0;
+                relayed += anyWillDo ? (long) RELAYED_PER_VICTIM * target.count() : Integer.MAX_VALUE;
+            }
+        }
+        return relayed;
     }
 
     private int singlesFor(Event event, String pool, int boxes) {

@@ -61,9 +61,13 @@ public final class Machine {
         return nodes.getFirst().name();
     }
 
+    public boolean isRunning() {
+        return running().isPresent();
+    }
+
     /** Whether it runs, and no event has taken it as a target. */
     public boolean isFree() {
-        return !reserved.get() && running().isPresent();
+        return !reserved.get() && isRunning();
     }
 
     /** Keeps other events from signalling it, until {@link #release}. */
@@ -96,8 +100,9 @@ public final class Machine {
 
     /** Stops the agent, its guard and its apps where they stand. Their sockets stay open and say nothing. */
     public void freeze(ProcessTree tree) {
-        frozen = tree.family(current().toHandle());
+        frozen = tree.family(living());
         frozen.forEach(Signal.STOP::sendTo);
+        frozen.stream().skip(1).forEach(launcher::froze);
     }
 
     public void thaw() {
@@ -117,7 +122,7 @@ public final class Machine {
     private void end(Signal signal, ProcessTree tree) {
         meantToRun = null;
         launcher.adopt(tree.family(current().toHandle()));
-        signal.sendTo(current().toHandle());
+        signal.sendTo(living());
     }
 
     /** Waits for the process to end, and gives its exit code. */
@@ -139,6 +144,15 @@ public final class Machine {
         return Optional.ofNullable(meantToRun)
                 .filter(started -> started.isAlive() && frozen.isEmpty())
                 .map(Process::toHandle);
+    }
+
+    /** A fault that hits nothing must not be recorded as if it had. */
+    private ProcessHandle living() {
+        ProcessHandle handle = current().toHandle();
+        if (!handle.isAlive()) {
+            throw launcher.failure(role + " " + name() + " cannot be signalled", name());
+        }
+        return handle;
     }
 
     private Process current() {

@@ -34,6 +34,10 @@ public final class Node {
         return host.admin();
     }
 
+    public boolean canBeCutFromEdges() {
+        return relay != null;
+    }
+
     public void cutFromEdges() {
         Objects.requireNonNull(relay).cut();
     }

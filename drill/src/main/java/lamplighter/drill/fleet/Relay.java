@@ -26,12 +26,13 @@ final class Relay {
     private final EventLoop loop;
     private final InetSocketAddress box;
     private final List<Runnable> heldBack = new ArrayList<>();
+    private final Channel listener;
     private int cuts;
 
     Relay(EventLoop loop, InetSocketAddress listen, InetSocketAddress box) {
         this.loop = loop;
         this.box = box;
-        new ServerBootstrap()
+        listener = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
                 .childOption(ChannelOption.AUTO_READ, false)
@@ -42,16 +43,22 @@ final class Relay {
                     }
                 })
                 .bind(listen)
-                .syncUninterruptibly();
+                .syncUninterruptibly()
+                .channel();
     }
 
     void cut() {
-        loop.submit(() -> cuts++).syncUninterruptibly();
+        loop.submit(() -> {
+                    cuts++;
+                    listener.config().setAutoRead(false);
+                })
+                .syncUninterruptibly();
     }
 
     void mend() {
         loop.submit(() -> {
                     cuts--;
+                    listener.config().setAutoRead(cuts == 0);
                     List<Runnable> waiting = List.copyOf(heldBack);
                     heldBack.clear();
                     waiting.forEach(this::cross);

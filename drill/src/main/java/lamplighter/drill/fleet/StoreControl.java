@@ -1,13 +1,11 @@
 package lamplighter.drill.fleet;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import lamplighter.drill.observe.Http;
 import lamplighter.drill.record.Json;
 
@@ -46,12 +44,6 @@ public final class StoreControl {
     public synchronized void lift(Impairment impairment) {
         inForce.remove(impairment);
         send();
-    }
-
-    /** The store's counters since its start, unless it is away. */
-    public Optional<JsonNode> stats() {
-        Http.Reply reply = http.call(new Http.Request(address, "GET", "/_control/stats", headers, ""));
-        return reply.ok() ? Optional.of(Json.treeOrMissing(reply.body())) : Optional.empty();
     }
 
     /** Tells the store of every fault in force, and says whether it answered. */

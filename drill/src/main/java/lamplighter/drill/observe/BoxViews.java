@@ -28,8 +28,9 @@ public final class BoxViews implements AutoCloseable {
     private static final long FAST_FOR = 60 * Time.SECOND;
     private static final double MOST_BYTES_PER_SECOND = 80e6;
 
-    private final Http http = new Http("views", 5 * Time.SECOND, 2_000);
+    private final Http http = new Http("views", 5 * Time.SECOND, 1_000);
     private final Recorder recorder;
+    private final String adminToken;
     private final Map<String, InetSocketAddress> boxes = new ConcurrentHashMap<>();
     private final Queue<String> sweep = new ArrayDeque<>();
     private final Map<Long, Integer> idsByAnswer = new HashMap<>();
@@ -38,7 +39,8 @@ public final class BoxViews implements AutoCloseable {
     private long lastAsked;
     private int answerBytes;
 
-    BoxViews(Recorder recorder) {
+    BoxViews(Recorder recorder, String adminToken) {
+        this.adminToken = adminToken;
         this.recorder = recorder;
     }
 
@@ -69,7 +71,7 @@ public final class BoxViews implements AutoCloseable {
             return;
         }
         long asked = Time.now();
-        http.send(Http.Request.get(admin, "/v1/hostnames"), reply -> {
+        http.send(Http.Request.get(admin, "/v1/hostnames", adminToken), reply -> {
             if (reply.ok()) {
                 long done = Time.now();
                 var generations = new HashMap<String, Long>();
@@ -106,7 +108,7 @@ public final class BoxViews implements AutoCloseable {
             return;
         }
         long asked = Time.now();
-        http.send(Http.Request.get(admin, "/v1/members"), reply -> {
+        http.send(Http.Request.get(admin, "/v1/members", adminToken), reply -> {
             if (reply.ok()) {
                 long done = Time.now();
                 answerBytes = reply.body().length();

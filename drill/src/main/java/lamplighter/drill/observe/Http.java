@@ -8,9 +8,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -46,7 +50,7 @@ public final class Http implements AutoCloseable {
     private static final int MOST_IDLE_PER_ADDRESS = 256;
 
     /** Far below any server's idle timeout, so that a request never races the server's close. */
-    private static final long LONGEST_IDLE = Time.SECOND;
+    private static final long LONGEST_IDLE = 3 * Time.SECOND;
 
     private final EventLoop loop;
     private final long timeout;
@@ -57,12 +61,18 @@ public final class Http implements AutoCloseable {
     /** A request. {@code headers} may replace {@code Host}. */
     public record Request(InetSocketAddress to, String method, String path, Map<String, String> headers, String body) {
         public static Request get(InetSocketAddress to, String path) {
-            return new Request(to, "GET", path, Map.of(), "");
+            return get(to, path, "");
+        }
+
+        /** With a bearer token, unless that is empty. */
+        public static Request get(InetSocketAddress to, String path, String token) {
+            return new Request(
+                    to, "GET", path, token.isEmpty() ? Map.of() : Map.of("Authorization", "Bearer " + token), "");
         }
     }
 
     /** A reply, or its absence as one of {@link Answer}'s statuses. */
-    public record Reply(int status, String refusal, String body) {
+    public record Reply(int status, String refusal, String date, String body) {
         public boolean ok() {
             return status / 100 == 2;
         }
@@ -71,7 +81,10 @@ public final class Http implements AutoCloseable {
     public Http(String name, long timeout, int mostInFlight) {
         this.timeout = timeout;
         this.mostInFlight = mostInFlight;
-        loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), NioIoHandler.newFactory())
+        loop = new MultiThreadIoEventLoopGroup(
+                        1,
+                        new DefaultThreadFactory(name, true),
+                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
                 .next();
         every(50 * Time.MILLISECOND, this::expire);
     }
@@ -124,7 +137,9 @@ public final class Http implements AutoCloseable {
     private void connect(Call call) {
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
-                .channel(NioSocketChannel.class)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                // Thousands of hung requests are given up each second. In TIME_WAIT they would use up the ports.
+                .option(ChannelOption.SO_LINGER, 0)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -188,7 +203,7 @@ public final class Http implements AutoCloseable {
         }
 
         void giveUp() {
-            end(new Reply(written ? Answer.NO_REPLY : Answer.NOT_SENT, "", ""));
+            end(new Reply(written ? Answer.NO_REPLY : Answer.NOT_SENT, "", "", ""));
             if (channel != null && channel.isRegistered()) {
                 channel.close();
             }
@@ -240,6 +255,7 @@ public final class Http implements AutoCloseable {
             call.end(new Reply(
                     response.status().code(),
                     response.headers().get("Lamplighter-Refused", ""),
+                    response.headers().get(HttpHeaderNames.DATE, ""),
                     response.content().toString(UTF_8)));
         }
 

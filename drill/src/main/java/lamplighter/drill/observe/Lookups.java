@@ -20,8 +20,10 @@ final class Lookups implements AutoCloseable {
     private final Edges edges;
     private final Directory directory;
     private final Recorder recorder;
+    private final String adminToken;
 
-    Lookups(Edges edges, Directory directory, Recorder recorder) {
+    Lookups(Edges edges, Directory directory, Recorder recorder, String adminToken) {
+        this.adminToken = adminToken;
         this.edges = edges;
         this.directory = directory;
         this.recorder = recorder;
@@ -46,20 +48,21 @@ final class Lookups implements AutoCloseable {
         for (int i = 0; i < hostnames.size() && !up.isEmpty(); i++) {
             String hostname = hostnames.get(i);
             room.acquire();
-            http.send(Http.Request.get(up.get(i % up.size()).admin(), "/v1/hostnames/" + hostname), reply -> {
-                JsonNode binding = Json.treeOrMissing(reply.body());
-                if (reply.ok() && binding.has("slot")) {
-                    int slot = binding.path("slot").asInt();
-                    if (directory.add(hostname, slot)) {
-                        slots.put(hostname, slot);
-                    }
-                    directory.sawOwner(
-                            slot,
-                            binding.path("box").asText(),
-                            binding.path("generation").asLong());
-                }
-                room.release();
-            });
+            http.send(
+                    Http.Request.get(up.get(i % up.size()).admin(), "/v1/hostnames/" + hostname, adminToken), reply -> {
+                        JsonNode binding = Json.treeOrMissing(reply.body());
+                        if (reply.ok() && binding.has("slot")) {
+                            int slot = binding.path("slot").asInt();
+                            if (directory.add(hostname, slot)) {
+                                slots.put(hostname, slot);
+                            }
+                            directory.sawOwner(
+                                    slot,
+                                    binding.path("box").asText(),
+                                    binding.path("generation").asLong());
+                        }
+                        room.release();
+                    });
         }
         room.acquire(AT_ONCE);
         return slots;

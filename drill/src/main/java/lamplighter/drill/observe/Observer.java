@@ -16,9 +16,9 @@ import lamplighter.drill.scenario.Scenario;
 /** Everything that watches a fleet from outside, as its clients and its operators can. It only records. */
 public final class Observer implements AutoCloseable {
     /** Traffic before time 0, so that the figures are not those of cold JVMs. */
-    public static final long WARM_UP = 3 * Time.SECOND;
+    public static final long WARM_UP = 5 * Time.SECOND;
 
-    private static final int FINAL_READS_AT_ONCE = 64;
+    private static final int READS_AT_ONCE = 32;
     private static final int BOXES_TRIED_BY_NEW_EDGE = 20;
     private static final long LONGEST_EDGE_START = 120 * Time.SECOND;
 
@@ -31,14 +31,20 @@ public final class Observer implements AutoCloseable {
     private final BoxViews views;
     private final Lookups lookups;
 
-    public Observer(Recorder recorder, List<Edge> allEdges, List<String> hostnames, Scenario.Traffic shape, long seed) {
+    public Observer(
+            Recorder recorder,
+            List<Edge> allEdges,
+            List<String> hostnames,
+            Scenario.Traffic shape,
+            long seed,
+            String adminToken) {
         this.recorder = recorder;
         popularity = new Popularity(hostnames, shape.zipf(), seed);
         edges = new Edges(allEdges, recorder, directory);
         traffic = new Traffic(shape, popularity, edges, seed);
         prober = new Prober(edges, directory);
-        views = new BoxViews(recorder);
-        lookups = new Lookups(edges, directory, recorder);
+        views = new BoxViews(recorder, adminToken);
+        lookups = new Lookups(edges, directory, recorder, adminToken);
     }
 
     public static double surveyRps(Scenario.Traffic shape) {
@@ -110,16 +116,24 @@ public final class Observer implements AutoCloseable {
         traffic.run(start, end);
         recorder.note(new Note.Ended(end, traffic.longestLag()));
         traffic.settle();
-        var room = new Semaphore(FINAL_READS_AT_ONCE);
+        edges.up().stream().limit(1).forEach(edge -> readEach(edge, traffic.written()));
+    }
+
+    /** Has each edge connect to each box, a few at a time. A cold edge that met the full traffic would queue for seconds. */
+    public void openConnections() {
+        edges.up().forEach(edge -> readEach(edge, directory.oneHostnamePerBox()));
+    }
+
+    private void readEach(Edge edge, List<String> hostnames) {
+        var room = new Semaphore(READS_AT_ONCE);
         long deadline = Time.now() + Traffic.TIMEOUT;
-        for (String hostname : traffic.written()) {
-            List<Edge> up = edges.up();
-            if (!up.isEmpty() && directory.knows(hostname) && Time.now() < deadline) {
-                room.acquire();
-                prober.once(up.getFirst(), hostname, _ -> room.release());
+        for (String hostname : hostnames) {
+            if (directory.knows(hostname) && Time.now() < deadline) {
+                room.acquireUninterruptibly();
+                prober.once(edge, hostname, _ -> room.release());
             }
         }
-        room.acquire(FINAL_READS_AT_ONCE);
+        room.acquireUninterruptibly(READS_AT_ONCE);
     }
 
     public void faultHappened() {

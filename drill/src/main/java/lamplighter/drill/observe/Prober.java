@@ -25,7 +25,7 @@ import lamplighter.drill.scenario.Attachment.Edge;
  */
 public final class Prober implements AutoCloseable {
     private static final long TIMEOUT = 2 * Time.SECOND;
-    private static final int MOST_IN_FLIGHT = 5_000;
+    private static final int MOST_IN_FLIGHT = 3_000;
     private static final long TICK = 5 * Time.MILLISECOND;
 
     private final Http http = new Http("probes", TIMEOUT, MOST_IN_FLIGHT);
@@ -42,7 +42,7 @@ public final class Prober implements AutoCloseable {
         /** The box was sealed or let go, or another of its hostnames is back. */
         EXPECTED(100 * Time.MILLISECOND, 12_000),
         /** The box's lease may still be running. These probes hang, and each holds a connection. */
-        WAITING(Time.SECOND, 1_500);
+        WAITING(Time.SECOND, 600);
 
         final long interval;
         final long perTick;

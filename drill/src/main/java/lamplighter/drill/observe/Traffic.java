@@ -17,7 +17,7 @@ final class Traffic implements AutoCloseable {
     /** Longer than an edge holds a request. */
     static final long TIMEOUT = 30 * Time.SECOND;
 
-    private static final int MOST_IN_FLIGHT = 9_000;
+    private static final int MOST_IN_FLIGHT = 7_000;
 
     private final Http http = new Http("traffic", TIMEOUT, MOST_IN_FLIGHT);
     private final Scenario.Traffic shape;

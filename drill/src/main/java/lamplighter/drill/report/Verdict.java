@@ -40,6 +40,11 @@ final class Verdict {
     }
 
     private void figures() {
+        if (report.at("/requests/drill_send_lag_max_s").asDouble() > 1) {
+            line(
+                    "WARNING",
+                    "the drill itself fell {/requests/drill_send_lag_max_s} s behind: this machine is too busy for these figures");
+        }
         line(
                 "requests",
                 "{/requests/sent} sent; {/requests/failed_reads} reads and {/requests/failed_writes} writes failed");

@@ -5,10 +5,13 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.observe.AuditTail;
 import lamplighter.drill.observe.Observer;
 import lamplighter.drill.observe.Sentinels;
+import lamplighter.drill.observe.StoreClock;
+import lamplighter.drill.observe.StoreMeter;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.Recorder;
@@ -22,11 +25,24 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
     public void run() throws IOException, InterruptedException {
         try (var recorder = new Recorder(dir)) {
             var progress = new Progress(progressOut, recorder);
-            try (var observer =
-                            new Observer(recorder, fleet.edges(), fleet.hostnames(), fleet.traffic(), fleet.seed());
+            try (var observer = new Observer(
+                            recorder,
+                            fleet.edges(),
+                            fleet.hostnames(),
+                            fleet.traffic(),
+                            fleet.seed(),
+                            fleet.adminToken());
+                    var storeMeter = new StoreMeter(
+                            fleet.store(),
+                            Objects.requireNonNullElse(System.getenv("AWS_SECRET_ACCESS_KEY"), ""),
+                            recorder);
                     var sentinels = new Sentinels(observer, fleet.probeOneIn());
                     var tasks = new Tasks(progress::trouble)) {
-                recorder.note(setup());
+                StoreClock clock = StoreClock.measure(fleet.store())
+                        .orElseThrow(() -> new DrillFailure("cannot read the clock of the store at " + fleet.store()));
+                progress.say("the store's clock is %.3f s ahead, give or take %.3f s"
+                        .formatted(Time.seconds(clock.ahead()), Time.seconds(clock.error())));
+                recorder.note(setup(clock));
                 fleet.boxes().forEach((box, admin) -> observer.views().setUp(box, admin, true));
                 Path auditLog = fleet.auditLog();
                 if (auditLog != null) {
@@ -42,12 +58,15 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                 if (auditLog == null) {
                     tasks.start(sentinels::followMoves);
                 }
+                observer.openConnections();
                 long start = Time.now() + Observer.WARM_UP;
-                progress.say("every hostname is bound; time 0 is at " + start / Time.MILLISECOND + " ms");
+                progress.say("every hostname is bound; time 0 is at " + (start + clock.ahead()) / Time.MILLISECOND
+                        + " ms on the store's clock");
                 progress.startsAt(start);
                 tasks.start(() -> {
                     Time.sleepUntil(start);
                     tasks.every(Progress.PERIOD, () -> progress.say(observer.progress()));
+                    tasks.every(Time.SECOND, storeMeter::read);
                     sentinels.patrol();
                 });
                 observer.run(start, start + Time.of(fleet.durationS()));
@@ -55,7 +74,7 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
         }
     }
 
-    private Note.Setup setup() {
+    private Note.Setup setup(StoreClock clock) {
         return new Note.Setup(
                 fleet.about(),
                 fleet.seed(),
@@ -68,7 +87,7 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                 0,
                 fleet.probeOneIn(),
                 Observer.surveyRps(fleet.traffic()),
-                Time.of(fleet.storeClockAheadMs() / 1000),
-                Time.of(fleet.clockToleranceMs() / 1000));
+                clock.ahead(),
+                clock.error() + Time.of(fleet.clockToleranceMs() / 1000));
     }
 }

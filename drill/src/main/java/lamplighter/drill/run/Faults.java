@@ -163,7 +163,7 @@ final class Faults {
                 && victims.getFirst().machine().role() == Role.BOX
                 && Picker.boxes(victims)
                         >= stage.fleet().machines(Role.BOX).stream()
-                                .filter(Machine::isFree)
+                                .filter(Machine::isRunning)
                                 .mapToInt(machine -> machine.nodes().size())
                                 .sum();
     }

@@ -8,8 +8,9 @@ import java.util.Random;
 import lamplighter.drill.fleet.Fleet;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.fleet.Machine;
-import lamplighter.drill.fleet.Meters;
+import lamplighter.drill.fleet.ProcessMeter;
 import lamplighter.drill.observe.Observer;
+import lamplighter.drill.observe.StoreMeter;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.Recorder;
@@ -35,27 +36,29 @@ public record LocalDrill(
             var progress = new Progress(progressOut, recorder);
             try (var fleet = new Fleet(launcher, layout, appCommand, dir, progress::trouble);
                     var observer =
-                            new Observer(recorder, edges(fleet), hostnames, scenario.traffic(), scenario.seed());
+                            new Observer(recorder, edges(fleet), hostnames, scenario.traffic(), scenario.seed(), "");
+                    var storeMeter = fleet.meterStore(recorder);
                     var tasks = new Tasks(progress::trouble)) {
                 recorder.note(setup(scenario, fleet));
                 var stage = new Stage(scenario, fleet, observer, recorder, progress, tasks);
                 new BringUp(stage).run(dir.audit(), hostnames);
-                play(stage);
+                play(stage, storeMeter);
             }
         }
     }
 
-    private static void play(Stage stage) throws InterruptedException {
-        var meters = new Meters(stage.fleet(), stage.recorder());
-        long start = Time.now() + Observer.WARM_UP;
+    private static void play(Stage stage, StoreMeter storeMeter) throws InterruptedException {
+        var processMeter = new ProcessMeter(stage.fleet(), stage.recorder());
         stage.progress().say("every hostname is bound; warming up");
+        stage.observer().openConnections();
+        long start = Time.now() + Observer.WARM_UP;
         stage.progress().startsAt(start);
         new Script(stage).play(start);
         var random = new Random(stage.scenario().seed());
         stage.tasks().start(() -> {
             Time.sleepUntil(start);
-            stage.tasks().every(Time.SECOND, meters::readStore);
-            stage.tasks().every(USAGE_PERIOD, meters::readProcesses);
+            stage.tasks().every(Time.SECOND, storeMeter::read);
+            stage.tasks().every(USAGE_PERIOD, processMeter::read);
             stage.tasks().every(SERVING_PERIOD, () -> {
                 List<Machine> boxes = stage.fleet().machines(Role.BOX);
                 stage.observer()
@@ -68,10 +71,10 @@ public record LocalDrill(
                             Progress.PERIOD,
                             () -> stage.progress()
                                     .say("%s, bucket %,d/s"
-                                            .formatted(stage.observer().progress(), meters.bucketRps())));
+                                            .formatted(stage.observer().progress(), storeMeter.rps())));
         });
         stage.observer().run(start, start + Time.of(stage.scenario().durationS()));
-        meters.readProcesses();
+        processMeter.read();
     }
 
     private static List<Edge> edges(Fleet fleet) {

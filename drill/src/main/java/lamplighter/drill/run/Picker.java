@@ -15,7 +15,7 @@ import lamplighter.drill.scenario.Action;
 import lamplighter.drill.scenario.Scenario.Pick;
 import lamplighter.drill.scenario.Scenario.Target;
 
-/** Chooses an event's victims among the nodes that are running and that no other event is about to signal. */
+/** Chooses an event's victims among the nodes that are running. No two events signal one node at a time. */
 final class Picker {
     private static final long LONGEST_WAIT_FOR_HEIRS = 60 * Time.SECOND;
 
@@ -55,7 +55,8 @@ final class Picker {
                 .flatMap(box -> stage.observer().directory().heirsOf(box).stream())
                 .collect(Collectors.toSet());
         return stage.fleet().machines(target.role()).stream()
-                .filter(machine -> machine.isFree() && target.covers(machine.pool()))
+                .filter(machine -> target.covers(machine.pool()))
+                .filter(action.hitsProcess() ? Machine::isFree : Machine::isRunning)
                 .flatMap(machine -> victimsOn(machine, action))
                 .filter(victim -> target.pick() != Pick.HEIRS_OF_LAST || !Collections.disjoint(victim.names(), heirs))
                 .toList();
@@ -64,7 +65,9 @@ final class Picker {
     private static Stream<Victim> victimsOn(Machine machine, Action action) {
         return action.hitsProcess()
                 ? Stream.of(new Victim(machine, machine.nodes()))
-                : machine.nodes().stream().map(node -> new Victim(machine, List.of(node)));
+                : machine.nodes().stream()
+                        .filter(node -> action != Action.CUT_EDGES || node.canBeCutFromEdges())
+                        .map(node -> new Victim(machine, List.of(node)));
     }
 
     /** Takes single nodes if there are enough. Otherwise it takes whole groups first, and singles for the rest. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A running fleet that someone else starts and faults, and the traffic to send it.
  *
  * @param boxes each box's admin address, by name
+ * @param clockToleranceMs how far the store's clock and this machine's may drift apart during the run
  * @param auditLog the store's audit log, if it can be followed from this machine
  */
 public record Attachment(
@@ -24,7 +25,8 @@ public record Attachment(
         Scenario.Traffic traffic,
         double durationS,
         int probeOneIn,
-        double storeClockAheadMs,
+        String adminToken,
+        InetSocketAddress store,
         double clockToleranceMs,
         @Nullable Path auditLog) {
 
@@ -43,7 +45,8 @@ public record Attachment(
                         "traffic",
                         "duration_s",
                         "probe_one_in",
-                        "store_clock_ahead_ms",
+                        "admin_token",
+                        "store",
                         "clock_tolerance_ms",
                         "audit_log");
         List<Edge> edges = root.objects("edges").stream()
@@ -66,8 +69,9 @@ public record Attachment(
                 ScenarioReader.traffic(root.object("traffic")),
                 root.number("duration_s", 1, ScenarioReader.LONGEST_S),
                 root.has("probe_one_in") ? root.whole("probe_one_in", 1, 1_000_000) : 1,
-                root.has("store_clock_ahead_ms") ? root.number("store_clock_ahead_ms", -1e9, 1e9) : 0,
-                root.has("clock_tolerance_ms") ? root.number("clock_tolerance_ms", 1, 10_000) : 50,
+                root.has("admin_token") ? root.text("admin_token") : "",
+                address(root, "store"),
+                root.has("clock_tolerance_ms") ? root.number("clock_tolerance_ms", 1, 10_000) : 20,
                 root.has("audit_log") ? file.resolveSibling(root.text("audit_log")) : null);
     }
 

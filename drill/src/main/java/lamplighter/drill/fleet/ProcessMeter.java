@@ -1,19 +1,16 @@
 package lamplighter.drill.fleet;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Recorder;
 import lamplighter.drill.record.Time;
 
-/** Records what the fleet costs: requests at the store, and each process's memory, CPU, threads and descriptors. */
-public final class Meters {
+/** Records each process's memory, CPU, threads and descriptors. */
+public final class ProcessMeter {
     /** The unit of CPU times in /proc on every Linux. */
     private static final int MS_PER_CLOCK_TICK = 10;
 
@@ -24,45 +21,14 @@ public final class Meters {
 
     private final Fleet fleet;
     private final Recorder recorder;
-    private JsonNode lastStats = MissingNode.getInstance();
-    private long lastAt;
-    private volatile long bucketRps;
 
-    public Meters(Fleet fleet, Recorder recorder) {
+    public ProcessMeter(Fleet fleet, Recorder recorder) {
         this.fleet = fleet;
         this.recorder = recorder;
     }
 
-    public long bucketRps() {
-        return bucketRps;
-    }
-
-    /** Records the store's requests since the last call. A store that was away has started counting afresh. */
-    public void readStore() {
-        JsonNode stats = fleet.control().stats().orElse(lastStats);
-        long now = Time.now();
-        boolean restarted =
-                stats.path("requests").asLong() < lastStats.path("requests").asLong();
-        JsonNode before = restarted ? MissingNode.getInstance() : lastStats;
-        if (lastAt > 0) {
-            var byKind = new TreeMap<String, Long>();
-            stats.path("by_kind")
-                    .fieldNames()
-                    .forEachRemaining(kind -> byKind.put(kind, rise(before, stats, "/by_kind/" + kind)));
-            long requests = rise(before, stats, "/requests");
-            recorder.note(new Note.BucketLoad(lastAt, now, requests, rise(before, stats, "/throttled"), byKind));
-            bucketRps = requests * Time.SECOND / (now - lastAt);
-        }
-        lastStats = stats;
-        lastAt = now;
-    }
-
-    private static long rise(JsonNode before, JsonNode after, String counter) {
-        return after.at(counter).asLong() - before.at(counter).asLong();
-    }
-
     /** Records each running process together with its guard. Apps are left out. */
-    public void readProcesses() {
+    public void read() {
         ProcessTree tree = ProcessTree.scan();
         for (Machine machine : fleet.machines()) {
             machine.running().flatMap(process -> usage(machine, process, tree)).ifPresent(recorder::note);
