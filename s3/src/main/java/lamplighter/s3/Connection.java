@@ -54,7 +54,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
             fail(new IOException("the reply is not valid HTTP, or was cut short"));
         } else if (response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             call = null;
-            if (HttpUtil.isKeepAlive(response)) {
+            // MinIO hangs up after a 412 without saying that it will, and the next call would be lost.
+            if (HttpUtil.isKeepAlive(response) && response.status().code() != 412) {
                 whenIdle.accept(this);
             } else {
                 close();

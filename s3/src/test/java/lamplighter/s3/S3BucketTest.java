@@ -190,6 +190,14 @@ class S3BucketTest {
     }
 
     @Test
+    void theCallAfterARefusalTakesANewConnection() {
+        server.script = _ -> error(412, "PreconditionFailed");
+        client.create();
+        client.create();
+        assertThat(server.connections).hasSize(2);
+    }
+
+    @Test
     void aStoreThatIsDownIsUnavailable() throws IOException {
         server.close();
         assertFailure(client.get(), Kind.UNAVAILABLE, "http://127.0.0.1:");
