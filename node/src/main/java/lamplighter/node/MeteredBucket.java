@@ -3,6 +3,8 @@ package lamplighter.node;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import lamplighter.protocol.bucket.Bucket;
 import lamplighter.protocol.bucket.DeleteResult;
@@ -36,6 +38,12 @@ final class MeteredBucket implements Bucket {
                 .classicUpperBounds(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5)
                 .withoutExemplars()
                 .register(registry);
+        // Starting at zero, so that an alert sees the first failure.
+        for (String kind : List.of("get", "put", "list", "delete")) {
+            for (Failure.Kind failure : Failure.Kind.values()) {
+                requests.initLabelValues(kind, name(failure));
+            }
+        }
     }
 
     @Override
@@ -67,14 +75,13 @@ final class MeteredBucket implements Bucket {
         };
     }
 
+    private static String name(Failure.Kind kind) {
+        return kind.name().toLowerCase(Locale.ROOT);
+    }
+
     private static String outcome(Object result) {
         return switch (result) {
-            case Failure failure ->
-                switch (failure.kind()) {
-                    case THROTTLED -> "throttled";
-                    case UNAVAILABLE -> "unavailable";
-                    case REJECTED -> "rejected";
-                };
+            case Failure failure -> name(failure.kind());
             case PutResult.Refused _ -> "refused";
             case GetResult.Unchanged _ -> "unchanged";
             case GetResult.Missing _ -> "missing";

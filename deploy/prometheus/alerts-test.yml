@@ -1,0 +1,143 @@
+# promtool test rules alerts-test.yml
+# In each case all is well for ten minutes or more, and the alert must then fire by minute 30.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: lamplighter_edge_orphan_age_seconds
+        values: 0x10 90x20
+    alert_rule_test:
+      - {alertname: LamplighterHostnamesDark, eval_time: 10m}
+      - alertname: LamplighterHostnamesDark
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A hostname has been dark for over a minute. See `lamplighter hosts list --dark`.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_events_total{event="damage_found"}
+        values: 0x24 1x6
+    alert_rule_test:
+      - {alertname: LamplighterDamage, eval_time: 10m}
+      - alertname: LamplighterDamage
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The bucket lost or corrupted an object. Read the nodes' logs before `lamplighter recover`.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_bucket_requests_total{outcome="rejected"}
+        values: 0x10 0+60x20
+    alert_rule_test:
+      - {alertname: LamplighterBucketRejects, eval_time: 10m}
+      - alertname: LamplighterBucketRejects
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The bucket rejects requests. Check credentials and policies; the nodes' logs give the cause.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_bucket_requests_total{outcome="ok"}
+        values: 0+600x31
+      - series: lamplighter_bucket_requests_total{outcome="throttled"}
+        values: 0+1x10 10+300x20
+    alert_rule_test:
+      - {alertname: LamplighterBucketFailing, eval_time: 10m}
+      - alertname: LamplighterBucketFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Over a tenth of the bucket's requests fail or are throttled.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_bucket_request_seconds_bucket{kind="put",le="0.5"}
+        values: 0+100x10 1000x20
+      - series: lamplighter_bucket_request_seconds_bucket{kind="put",le="1.0"}
+        values: 0+100x31
+      - series: lamplighter_bucket_request_seconds_bucket{kind="put",le="+Inf"}
+        values: 0+100x31
+    alert_rule_test:
+      - {alertname: LamplighterBucketSlow, eval_time: 10m}
+      - alertname: LamplighterBucketSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: A tenth of writes take over half a second, so leases lengthen and failover is slower.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_lease_remaining_seconds{instance="a"}
+        values: 6x10 0x20
+    alert_rule_test:
+      - {alertname: LamplighterBoxWithoutLease, eval_time: 10m}
+      - alertname: LamplighterBoxWithoutLease
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: This box has had no lease for minutes. Its /readyz says why.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_events_total{event="lapsed",instance="a"}
+        values: 0x4 1x6 1+1x20
+    alert_rule_test:
+      - {alertname: LamplighterBoxLapsing, eval_time: 10m}
+      - alertname: LamplighterBoxLapsing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: This box keeps losing its lease. Look for pauses, or a poor path to the bucket.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_edge_boxes{instance="e"}
+        values: 600x31
+      - series: lamplighter_edge_silent_boxes{instance="e"}
+        values: 1x10 200x20
+    alert_rule_test:
+      - {alertname: LamplighterEdgeCutOff, eval_time: 10m}
+      - alertname: LamplighterEdgeCutOff
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: e}
+            exp_annotations:
+              summary: This edge hears nothing from over a tenth of the live boxes.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_edge_refusals_total{reason="overloaded",instance="e"}
+        values: 0x10 0+60x20
+    alert_rule_test:
+      - {alertname: LamplighterEdgeOverloaded, eval_time: 10m}
+      - alertname: LamplighterEdgeOverloaded
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: e}
+            exp_annotations:
+              summary: This edge is shedding requests. Add an edge, or raise its limits.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_edge_requests_total
+        values: 0+1000x31
+      - series: lamplighter_edge_failures_total{status="502"}
+        values: 0+1x10 10+100x20
+    alert_rule_test:
+      - {alertname: LamplighterRequestsFailing, eval_time: 10m}
+      - alertname: LamplighterRequestsFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Over 1% of requests end in a 502 or 504 at the edge.

@@ -1,0 +1,73 @@
+# Scrape /metrics on the admin port of every box and edge, at least every 30 s.
+# These rules assume one fleet for each Prometheus.
+groups:
+  - name: lamplighter
+    rules:
+      - alert: LamplighterHostnamesDark
+        expr: max(lamplighter_edge_orphan_age_seconds) > 60
+        labels: {severity: page}
+        annotations:
+          summary: A hostname has been dark for over a minute. See `lamplighter hosts list --dark`.
+
+      - alert: LamplighterDamage
+        expr: sum(increase(lamplighter_events_total{event=~"damage_found|slot_damaged|bucket_unusable"}[10m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The bucket lost or corrupted an object. Read the nodes' logs before `lamplighter recover`.
+
+      - alert: LamplighterBucketRejects
+        expr: sum(rate(lamplighter_bucket_requests_total{outcome="rejected"}[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The bucket rejects requests. Check credentials and policies; the nodes' logs give the cause.
+
+      - alert: LamplighterBucketFailing
+        expr: >-
+          sum(rate(lamplighter_bucket_requests_total{outcome=~"throttled|unavailable"}[2m]))
+          / sum(rate(lamplighter_bucket_requests_total[2m])) > 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over a tenth of the bucket's requests fail or are throttled.
+
+      - alert: LamplighterBucketSlow
+        expr: histogram_quantile(0.9, sum by (le) (rate(lamplighter_bucket_request_seconds_bucket{kind="put"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A tenth of writes take over half a second, so leases lengthen and failover is slower.
+
+      - alert: LamplighterBoxWithoutLease
+        expr: max_over_time(lamplighter_lease_remaining_seconds[2m]) <= 0
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: This box has had no lease for minutes. Its /readyz says why.
+
+      - alert: LamplighterBoxLapsing
+        expr: sum by (instance) (increase(lamplighter_events_total{event="lapsed"}[15m])) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: This box keeps losing its lease. Look for pauses, or a poor path to the bucket.
+
+      - alert: LamplighterEdgeCutOff
+        expr: lamplighter_edge_silent_boxes / lamplighter_edge_boxes > 0.1
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: This edge hears nothing from over a tenth of the live boxes.
+
+      - alert: LamplighterEdgeOverloaded
+        expr: sum by (instance) (rate(lamplighter_edge_refusals_total{reason="overloaded"}[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: This edge is shedding requests. Add an edge, or raise its limits.
+
+      - alert: LamplighterRequestsFailing
+        expr: sum(rate(lamplighter_edge_failures_total[2m])) / sum(rate(lamplighter_edge_requests_total[2m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of requests end in a 502 or 504 at the edge.
