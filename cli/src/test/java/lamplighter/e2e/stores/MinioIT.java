@@ -1,0 +1,75 @@
+package lamplighter.e2e.stores;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.Map;
+import lamplighter.e2e.tools.Tools;
+import lamplighter.node.Node;
+import lamplighter.protocol.bucket.Failure;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** MinIO also enforces IAM policies, so here each role gets only the one in {@code deploy/policies}. */
+class MinioIT extends StoreContract {
+    private static final String BUCKET = "s3://guarded";
+
+    @Override
+    Server start(Path dir) throws Exception {
+        return Server.minio(dir);
+    }
+
+    @BeforeAll
+    void makeUsers(@TempDir Path dir) throws Exception {
+        String mc = Tools.find("mc");
+        var alias = Map.of(
+                "MC_HOST_s", server.endpoint().replace("//", "//" + Server.KEY + ":" + Server.SECRET + "@"),
+                "MC_CONFIG_DIR", dir.toString());
+        Tools.run(alias, mc, "mb", "s/guarded").orFail();
+        for (String role : List.of("box", "edge", "operator")) {
+            String policy = Files.readString(Tools.CHECKOUT.resolve("deploy/policies/" + role + ".json"));
+            Path file = Files.writeString(dir.resolve(role), policy.replace("YOUR-BUCKET", "guarded"));
+            Tools.run(alias, mc, "admin", "policy", "create", "s", role, file.toString())
+                    .orFail();
+            Tools.run(alias, mc, "admin", "user", "add", "s", role, role + "-secret")
+                    .orFail();
+            Tools.run(alias, mc, "admin", "policy", "attach", "s", role, "--user", role)
+                    .orFail();
+        }
+    }
+
+    private static Map<String, String> keysOf(String role) {
+        return Server.keys(role, role + "-secret");
+    }
+
+    @Test
+    void aHostnameFailsOverWithEachRoleHeldToItsPolicy() {
+        Failover.check(
+                server.launcher(BUCKET, keysOf("operator")),
+                server.launcher(BUCKET, keysOf("box")),
+                server.launcher(BUCKET, keysOf("edge")));
+    }
+
+    @Test
+    void thePoliciesForbidWhatARoleNeverDoes() {
+        try (Node box = server.node(BUCKET, keysOf("box"), Clock.systemUTC());
+                Node edge = server.node(BUCKET, keysOf("edge"), Clock.systemUTC());
+                Node operator = server.node(BUCKET, keysOf("operator"), Clock.systemUTC())) {
+            assertThat(List.of(
+                            put(box, "catalog/head", null, "x"),
+                            put(box, "edges", null, "x"),
+                            delete(box, "apps/0"),
+                            put(edge, "beats/a", null, "x"),
+                            put(edge, "roster", null, "x"),
+                            get(edge, "apps/0", null),
+                            delete(operator, "apps/0"),
+                            delete(operator, "roster")))
+                    .allMatch(result -> result instanceof Failure failure
+                            && failure.reason().contains("AccessDenied"));
+        }
+    }
+}

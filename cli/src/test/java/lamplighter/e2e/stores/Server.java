@@ -1,0 +1,191 @@
+package lamplighter.e2e.stores;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import lamplighter.e2e.Launcher;
+import lamplighter.e2e.tools.Tools;
+import lamplighter.node.HostPort;
+import lamplighter.node.Node;
+import lamplighter.node.Role;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Location;
+import lamplighter.s3.S3Config;
+
+/** An S3 server on loopback, with a bucket named {@code fleet} that takes writes. */
+final class Server implements AutoCloseable {
+    static final String BUCKET = "s3://fleet";
+    /** In the one form that Garage accepts. */
+    static final String KEY = "GK" + "1".repeat(24);
+
+    static final String SECRET = "2".repeat(64);
+
+    private final Path dir;
+    private final int port;
+    private final Process process;
+
+    private Server(Path dir, int port, Map<String, String> variables, List<String> command) throws IOException {
+        this.dir = dir;
+        this.port = port;
+        var builder = new ProcessBuilder(command)
+                .directory(dir.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("log").toFile());
+        builder.environment().putAll(variables);
+        process = builder.start();
+    }
+
+    static Server ours(Path dir) throws Exception {
+        int port = freePorts(1).getFirst();
+        var command = List.of(Tools.LAUNCHER.toString(), "store", "--listen", "127.0.0.1:" + port, "--data", "data");
+        return new Server(dir, port, keys(KEY, SECRET), command).ready();
+    }
+
+    static Server minio(Path dir) throws Exception {
+        int port = freePorts(1).getFirst();
+        var variables = Map.of(
+                "MINIO_ROOT_USER",
+                KEY,
+                "MINIO_ROOT_PASSWORD",
+                SECRET,
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off",
+                "MINIO_CALLHOME_ENABLE",
+                "off",
+                "HOME",
+                dir.toString());
+        var command = List.of(Tools.find("minio"), "server", "data", "--address", "127.0.0.1:" + port);
+        return new Server(dir, port, variables, command).ready();
+    }
+
+    static Server seaweedFs(Path dir) throws Exception {
+        Files.writeString(dir.resolve("s3.json"), """
+                {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
+                                 "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
+                """.formatted(KEY, SECRET));
+        List<String> command = new ArrayList<>(List.of(Tools.find("weed")));
+        command.addAll(List.of("""
+                server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=64
+                -volume.max=50 -filer -filer.localSocket=f.sock -s3 -s3.localSocket=s.sock -s3.config=s3.json
+                -s3.port.iceberg=0""".split("\\s+", -1)));
+        List<Integer> ports = freePorts(8);
+        var next = ports.iterator();
+        for (String part : List.of("s3", "master", "volume", "filer")) {
+            command.add("-" + part + ".port=" + next.next());
+            command.add("-" + part + ".port.grpc=" + next.next());
+        }
+        return new Server(dir, ports.getFirst(), Map.of(), command).ready();
+    }
+
+    static Server garage(Path dir) throws Exception {
+        String garage = Tools.find("garage");
+        List<Integer> ports = freePorts(2);
+        Path config =
+                Files.writeString(dir.resolve("garage.toml"), """
+                metadata_dir = "%1$s/meta"
+                data_dir = "%1$s/data"
+                replication_factor = 1
+                rpc_bind_addr = "127.0.0.1:%2$d"
+                rpc_public_addr = "127.0.0.1:%2$d"
+                rpc_secret = "%3$s"
+                [s3_api]
+                s3_region = "us-east-1"
+                api_bind_addr = "127.0.0.1:%4$d"
+                """.formatted(dir, ports.get(1), SECRET, ports.get(0)));
+        var variables = Map.of("GARAGE_CONFIG_FILE", config.toString(), "RUST_LOG", "error");
+        var server = new Server(dir, ports.get(0), variables, List.of(garage, "server"));
+        server.until(() -> Tools.run(variables, garage, "status").exit() == 0);
+        String node = Tools.run(variables, garage, "node", "id", "-q").orFail().split("@", 2)[0];
+        for (String step : List.of(
+                "layout assign -z z -c 1G " + node,
+                "layout apply --version 1",
+                "key import --yes -n test " + KEY + " " + SECRET,
+                "key allow --create-bucket test")) {
+            Tools.run(variables, (garage + "\n" + step.replace(' ', '\n')).split("\n", -1))
+                    .orFail();
+        }
+        return server.ready();
+    }
+
+    private static List<Integer> freePorts(int count) {
+        return Stream.generate(() -> HostPort.parse(Launcher.freeAddress()).port())
+                .limit(count)
+                .toList();
+    }
+
+    static Map<String, String> keys(String key, String secret) {
+        return Map.of("AWS_ACCESS_KEY_ID", key, "AWS_SECRET_ACCESS_KEY", secret);
+    }
+
+    String endpoint() {
+        return "http://127.0.0.1:" + port;
+    }
+
+    /** Starts {@code lamplighter} processes that use a bucket here. */
+    Launcher launcher(String bucket, Map<String, String> keys) {
+        Map<String, String> variables = new HashMap<>(keys);
+        variables.put("LAMPLIGHTER_BUCKET", bucket);
+        variables.put("LAMPLIGHTER_ENDPOINT", endpoint());
+        return new Launcher(dir, variables);
+    }
+
+    Launcher launcher(String bucket) {
+        return launcher(bucket, keys(KEY, SECRET));
+    }
+
+    Node node(String bucket, Map<String, String> keys, Clock clock) {
+        var credentials = new AwsEnvironment(keys).credentials();
+        var config =
+                new S3Config(Location.parse(bucket), URI.create(endpoint()), "us-east-1", credentials, null, false);
+        return new Node(Role.CLI, "test", config, clock);
+    }
+
+    Node node(String bucket) {
+        return node(bucket, keys(KEY, SECRET), Clock.systemUTC());
+    }
+
+    private Server ready() throws Exception {
+        try (Node node = node(BUCKET)) {
+            until(() -> node.createBucket().isEmpty());
+            // SeaweedFS answers for some seconds before it has volumes to write to.
+            for (int i = 0; i < 3; i++) {
+                until(() -> {
+                    var write = new Write("ready/" + node.context().uniqueId(), null, new byte[1 << 20]);
+                    return StoreContract.startPut(node, write).join() instanceof PutResult.Applied;
+                });
+            }
+        }
+        return this;
+    }
+
+    private void until(Callable<Boolean> condition) throws Exception {
+        long deadline = System.nanoTime() + Duration.ofMinutes(3).toNanos();
+        while (!condition.call()) {
+            if (!process.isAlive() || System.nanoTime() > deadline) {
+                close();
+                fail("the server did not come up:\n" + Files.readString(dir.resolve("log")));
+            }
+            Thread.sleep(200);
+        }
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}
