@@ -32,7 +32,7 @@ class EdgeIT {
     @TempDir
     Path dir;
 
-    @AutoClose("shutdownNow")
+    @AutoClose
     final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
@@ -158,10 +158,11 @@ class EdgeIT {
         try {
             edge.awaitListening();
             assertThat(edge.log()).contains("up to 256 connections");
-            String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nContent-Length: 1000000\r\nCookie: %s\r\n\r\n";
-            byte[] request = (head.formatted("c".repeat(30_000)) + "b".repeat(1_000_000)).getBytes(US_ASCII);
+            String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nCookie: " + "c".repeat(30_000) + "\r\n";
+            List<String> framings =
+                    List.of("Content-Length: 1000000\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nf4240\r\n");
             for (int i = 0; i < 1000; i++) {
-                clients.add(offer(listen, request));
+                clients.add(offer(listen, (head + framings.get(i % 2) + "b".repeat(1_000_000)).getBytes(US_ASCII)));
             }
             await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 128);
             assertThat(metric(edge, "lamplighter_edge_refusals_total{reason=\"overloaded\"}"))

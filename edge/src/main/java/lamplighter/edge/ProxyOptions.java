@@ -13,8 +13,11 @@ import picocli.CommandLine.Option;
 
 /** The flags that shape the edge's traffic, and the bounds that have none. */
 final class ProxyOptions {
-    /** What one connection can pin outside the heap, whose limit is the heap's. */
+    /** What one connection can pin on the heap, and again outside it, where the limit is the same. */
     private static final int BYTES_PER_CONNECTION = 256 * 1024;
+
+    /** Each thread keeps some MiB of buffers to itself, which must stay a small part of the whole. */
+    private static final int BYTES_PER_THREAD = 64 << 20;
 
     private static final int MOST_CONNECTIONS = 100_000;
     private static final int MOST_HELD = 20_000;
@@ -38,7 +41,12 @@ final class ProxyOptions {
             paramLabel = "N",
             converter = Count.class,
             description = "Threads that carry requests (default: one for each core, up to 8).")
-    private int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    private int threads = Math.clamp(
+            Math.min(
+                    Runtime.getRuntime().availableProcessors(),
+                    Runtime.getRuntime().maxMemory() / BYTES_PER_THREAD),
+            1,
+            8);
 
     @Option(
             names = "--max-connections",

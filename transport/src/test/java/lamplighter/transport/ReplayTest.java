@@ -50,7 +50,7 @@ class ReplayTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10,false", "65536,false", "65537,false", "3000000,false", "10,true", "3000000,true"})
+    @CsvSource({"10,false", "32768,false", "32769,false", "3000000,false", "10,true", "3000000,true"})
     void aRefusedBodyArrivesWholeAtTheNextTry(int length, boolean chunked) throws Exception {
         retryAt(chain.box);
         var tries = new AtomicInteger();

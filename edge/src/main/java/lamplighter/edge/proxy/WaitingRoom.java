@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds held requests in number and in time. That bounds their memory too: a held request keeps its head and at most
- * 128 KiB of its body, and the rest stays with the client.
+ * 64 KiB of its body, and the rest stays with the client.
  */
 public final class WaitingRoom {
     private final int seats;

@@ -43,10 +43,10 @@ public final class Exchange {
         this.inbound = inbound;
         this.loop = loop;
         this.request = request;
-        upload = new Upload(inbound.channel().alloc());
+        long statedBytes = HttpUtil.getContentLength(request, 0L);
+        upload = new Upload(statedBytes);
         reply = new Reply(this, inbound, request);
-        smallBody = !HttpUtil.isTransferEncodingChunked(request)
-                && HttpUtil.getContentLength(request, 0L) <= Upload.KEPT_BYTES;
+        smallBody = !HttpUtil.isTransferEncodingChunked(request) && statedBytes <= Upload.KEPT_BYTES;
         owesContinue = HttpUtil.is100ContinueExpected(request);
         upgrade = Headers.upgradesToWebSocket(request.headers())
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1);

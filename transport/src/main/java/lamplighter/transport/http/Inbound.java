@@ -195,12 +195,20 @@ final class Inbound extends ChannelInboundHandlerAdapter {
         closing = true;
         idleSince = System.nanoTime();
         stopTakingRequests();
+        stopDecoding();
         updateReading();
         var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
             lingering = true;
             idleSince = System.nanoTime();
             var _ = ((DuplexChannel) channel).shutdownOutput();
         });
+    }
+
+    /** From here on input arrives as plain bytes, and the decoder's buffers are free. */
+    private void stopDecoding() {
+        if (channel.pipeline().context(decoder) != null) {
+            channel.pipeline().remove(decoder);
+        }
     }
 
     private void stopTakingRequests() {
@@ -224,7 +232,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
 
     void becomeTunnel() {
         channel.pipeline().remove(HttpResponseEncoder.class);
-        channel.pipeline().remove(decoder);
+        stopDecoding();
         if (!backlog.isEmpty()) {
             cutOff(); // The client did not wait for the 101, and its first bytes were read as HTTP.
         }

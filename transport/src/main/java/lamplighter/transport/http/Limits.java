@@ -54,6 +54,6 @@ public record Limits(
         return new HttpDecoderConfig()
                 .setMaxInitialLineLength(headerBytes / 2)
                 .setMaxHeaderSize(headerBytes)
-                .setMaxChunkSize(Upload.KEPT_BYTES);
+                .setMaxChunkSize(Integer.MAX_VALUE);
     }
 }

@@ -1,6 +1,7 @@
 package lamplighter.transport.http;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Relay implements AutoCloseable {
     /** Connections over the limit that are still told why. Further ones are closed at once. */
     private static final int OVERFLOW = 256;
+    /** The largest read, and so the most by which a request can overshoot a bound on its buffers. */
+    private static final int READ_BYTES = 32 * 1024;
 
     private final EventLoopGroup group;
     private final Limits limits;
@@ -69,6 +72,7 @@ public final class Relay implements AutoCloseable {
                 .channelFactory(EventLoops.listeners())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -1,7 +1,7 @@
 package lamplighter.transport.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
@@ -11,17 +11,18 @@ import org.jspecify.annotations.Nullable;
  * kept, so that a refused request can go elsewhere whole. Reading stops once the copy is over {@link #KEPT_BYTES}.
  */
 final class Upload {
-    static final int KEPT_BYTES = 64 * 1024;
+    static final int KEPT_BYTES = 32 * 1024;
 
-    private final ByteBufAllocator allocator;
+    private final int keptBytes;
     private @Nullable ByteBuf kept;
     private @Nullable Outbound sink;
     private boolean committed;
     private boolean ended;
     private long receivedBytes;
 
-    Upload(ByteBufAllocator allocator) {
-        this.allocator = allocator;
+    /** A body that is known not to fit is read no further than it takes to see that it has begun. */
+    Upload(long statedBytes) {
+        keptBytes = statedBytes > KEPT_BYTES ? 0 : KEPT_BYTES;
     }
 
     /** Takes ownership of the bytes. */
@@ -29,7 +30,8 @@ final class Upload {
         ended = last;
         receivedBytes += bytes.readableBytes();
         if (!committed && bytes.isReadable()) {
-            kept = kept == null ? allocator.buffer(bytes.readableBytes()) : kept;
+            // On the heap: copies that grow and then wait would fragment the pooled buffers.
+            kept = kept == null ? Unpooled.buffer(bytes.readableBytes()) : kept;
             kept.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
         }
         if (sink != null && bytes.isReadable()) {
@@ -79,6 +81,6 @@ final class Upload {
     }
 
     boolean hasRoom() {
-        return committed ? sink == null || sink.isWritable() : receivedBytes <= KEPT_BYTES;
+        return committed ? sink == null || sink.isWritable() : receivedBytes <= keptBytes;
     }
 }
