@@ -130,6 +130,7 @@ public final class Agent implements AutoCloseable {
     void halt() {
         leaving = true;
         apps.halt();
+        onProtocolThread(box::halt);
     }
 
     /** Only once the apps are confirmed gone. */

@@ -58,6 +58,7 @@ public final class Box {
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
     private boolean killing;
+    private boolean halted;
     private List<String> past = List.of();
     private @Nullable String complaint;
     private @Nullable Runnable drained;
@@ -145,6 +146,17 @@ public final class Box {
         }
     }
 
+    /** Stops serving, beating and claiming, at once and for good. The caller stops the apps, and only then seals. */
+    public void halt() {
+        halted = true;
+        stopClaiming();
+        polling.close();
+        if (current != null) {
+            current.end();
+            current = null;
+        }
+    }
+
     private void continueDrain(LocalTick began) {
         Incarnation incarnation = current;
         if (incarnation == null) {
@@ -194,7 +206,7 @@ public final class Box {
             }
         } else if (current != null) {
             current.rosterRead();
-        } else if (claiming == null && !killing && drained == null) {
+        } else if (claiming == null && !killing && !halted && drained == null) {
             claiming = new Scope(context);
             new NameClaim(claiming.context(), profile.box(), past, this::incarnate).look();
         }
