@@ -130,13 +130,15 @@ public final class Agent implements AutoCloseable {
     void halt() {
         leaving = true;
         apps.halt();
-        onProtocolThread(box::halt);
+        node.context().scheduler().execute(box::halt);
     }
 
     /** Only once the apps are confirmed gone. */
     CompletableFuture<Boolean> seal(String incarnation, String cause) {
-        return node.start(
-                done -> OwnSeal.seal(node.context(), settings.name(), incarnation, cause, () -> done.accept(true)));
+        return node.start(done -> {
+            box.halt(); // The gate shuts before anyone may replace the box (rule 7).
+            OwnSeal.seal(node.context(), settings.name(), incarnation, cause, () -> done.accept(true));
+        });
     }
 
     /** Without a drain first, the fleet sees a silent death. */
