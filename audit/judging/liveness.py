@@ -32,10 +32,11 @@ def only_the_sealed_are_dropped(history: History) -> Findings:
     """A box's view loses a member only after that member's seal."""
     for views in grouped(history.all(Members), lambda view: view.box):
         for earlier, later in itertools.pairwise(views):
-            damaged = history.damage.began <= later.received and earlier.sent <= history.damage.ended
-            for dropped in set(earlier.live) - set(later.live) if later.live and not damaged else []:
+            for dropped in set(earlier.live) - set(later.live) if later.live else []:
                 life = history.lives[dropped]
-                yield None if life.sealed_at <= later.received else f"{later} dropped the unsealed {life}"
+                # `recover` ends every life, including those whose beats were lost and so cannot be sealed.
+                fenced = life.beats[-1] < history.damage.ended and history.damage.began < later.received
+                yield None if fenced or life.sealed_at <= later.received else f"{later} dropped the unsealed {life}"
 
 
 def deaths_are_known(history: History) -> Findings:

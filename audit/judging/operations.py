@@ -1,10 +1,13 @@
 """Promise 8, and what the commands and the nodes' lifecycles promise."""
 
 import math
+import signal
 
 from audit.entries import STORE, Exit, Readiness, Request, Serving
 from audit.judging.check import Findings
 from audit.judging.history import History
+
+SEAL_LIMIT_S = 40
 
 
 def an_outage_moves_nothing(history: History) -> Findings:
@@ -77,13 +80,17 @@ def the_catalog_is_as_commanded(history: History) -> Findings:
 
 def nodes_exit_as_documented(history: History) -> Findings:
     """SIGTERM gives 0, a lost guard gives 1, and no node exits of its own accord."""
+    previous: dict[str, float] = {}
     for ending in history.all(Exit):
+        kinds = {fault.kind for fault in history.troubles(ending.node, ending.at, ending.at)}
+        # An agent that has lost its guard seals itself first, which takes as long as the bucket does.
+        since = max(previous.get(ending.node, 0), ending.at - SEAL_LIMIT_S)
+        lately = {fault.kind for fault in history.troubles(ending.node, since, ending.at) if fault.began > since}
+        sound = {
+            0: "terminate" in kinds,
+            1: bool((kinds | lately) & {"kill-guard", "pause-guard"}),
+            -signal.SIGKILL: bool(kinds & {"kill", "kill-and-wipe", "power-off", "twin", "old-disk"}),
+        }
         if ending.at < history.end:
-            kinds = {fault.kind for fault in history.troubles(ending.node, ending.at, ending.at)}
-            if "terminate" in kinds:
-                sound = ending.code == 0
-            elif kinds & {"kill-guard", "pause-guard"}:
-                sound = ending.code == 1
-            else:
-                sound = ending.code == -9 and bool(kinds)
-            yield None if sound else f"{ending} during {kinds or 'no fault'}"
+            yield None if sound.get(ending.code) else f"{ending} during {kinds or 'no fault'}"
+        previous[ending.node] = ending.at

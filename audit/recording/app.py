@@ -10,8 +10,11 @@ import socket
 import struct
 import threading
 import time
+from contextlib import suppress
 
-TICK_S = 0.05
+TICK_S = 0.1
+# Long enough for a child that nobody stopped to overlap the next run.
+ORPHAN_S = 30
 LOG = os.open(os.environ["AUDIT_LOG"], os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
 RUN = os.urandom(6).hex()
 SELF = {
@@ -29,6 +32,18 @@ def _tick() -> None:
     while True:
         time.sleep(TICK_S)
         _log("tick")
+
+
+def _start_child() -> None:
+    """Forks a ticking process in a session of its own, which the box must stop along with the app."""
+    parent = os.getpid()
+    if os.fork() == 0:
+        os.setsid()
+        threading.Thread(target=_tick, daemon=True).start()
+        while os.getppid() == parent:
+            time.sleep(1)
+        time.sleep(ORPHAN_S)
+        os._exit(0)
 
 
 def _state(method: str, body: str = "") -> tuple[int, bytes]:
@@ -75,7 +90,7 @@ class _Counter:
 
 
 def _answer(connection: socket.socket, counter: _Counter) -> None:
-    with connection, connection.makefile("r", encoding="latin-1") as lines:
+    with suppress(ConnectionError), connection, connection.makefile("r", encoding="latin-1") as lines:
         method = lines.readline().partition(" ")[0]
         headers = {}
         while line := lines.readline().strip():
@@ -95,6 +110,7 @@ def _answer(connection: socket.socket, counter: _Counter) -> None:
 
 def _main() -> None:
     _log("start", leaks=[name for name in os.environ if name.startswith("AWS_")])
+    _start_child()
     threading.Thread(target=_tick, daemon=True).start()
     counter = _Counter()
     with socket.create_server(("127.0.0.1", int(os.environ["PORT"])), backlog=1024) as server:

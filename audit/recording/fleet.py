@@ -15,7 +15,7 @@ from audit.recording.wire import Wire
 
 POOLS = ("dc", "cloud-a", "cloud-b")
 MAX_SKEW_S = 600
-APP_PORTS_PER_BOX = 40
+APP_PORTS_PER_BOX = 80
 
 
 @dataclass(frozen=True)

@@ -108,11 +108,14 @@ class Phases:
         with self._faults.noted("backup", store), processes.paused([store.pid]):
             await asyncio.sleep(0.1)
             shutil.copytree(store.disk, backup)
-        await asyncio.gather(
-            self._faults.kill(self._random.choice(self._fleet.boxes).node, 1),
-            *(operator.give() for operator in self._operators),
-            asyncio.sleep(self._random.uniform(3, 7)),
-        )
+        if self._random.random() < 0.5:
+            await asyncio.sleep(self._random.uniform(0.2, 1.5))  # So little changes that it is hard to notice.
+        else:
+            await asyncio.gather(
+                self._faults.kill(self._random.choice(self._fleet.boxes).node, 1),
+                *(operator.give() for operator in self._operators),
+                asyncio.sleep(self._random.uniform(3, 7)),
+            )
         with self._faults.noted(self._options.damage, store):
             if self._options.damage == "old-disk":
                 await store.signal(signal.SIGKILL)

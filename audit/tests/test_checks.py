@@ -169,6 +169,12 @@ ALLOWED: Cases = {
     liveness.only_the_silent_are_sealed: {
         "the short lease": doctored(WITNESSED, beat(104, "box-0", "SEALED", by="box-1"), without=(SETUP, SEAL)),
     },
+    liveness.only_the_sealed_are_dropped: {
+        "a restore lost its beat": doctored(Fault("old-disk", STORE, 101, 109), without=(SEAL,))
+    },
+    operations.nodes_exit_as_documented: {
+        "a while after its guard": doctored(Fault("pause-guard", "box-1", 140, 148), Exit("box-1", 150, 1))
+    },
     liveness.deaths_are_known: {"just after an outage": doctored(STALE_VIEW, Fault("kill", STORE, 101, 140))},
     liveness.orphans_are_rebound: {
         "after an outage": doctored(LATE_CLAIM, Fault("kill", STORE, 101, 140), without=(CLAIM, COMMIT)),
