@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import lamplighter.e2e.Cluster;
 
 /** The test app in {@code apps/probe.py}, and its own record of when each of its processes ran. */
-final class Probe {
+public final class Probe {
     static final Path ROOT =
             Path.of(System.getProperty("lamplighter.launcher")).resolve("../..").normalize();
     static final Path EXAMPLE = ROOT.resolve("examples/counter-app");
@@ -30,7 +30,7 @@ final class Probe {
     /** One line of the record. The time is the machine's monotonic clock. */
     record Moment(String app, String box, long generation, String role, long pid, long nanos) {}
 
-    Probe(Path dir) throws IOException {
+    public Probe(Path dir) throws IOException {
         program = dir.resolve("probe.py");
         log = Files.createFile(dir.resolve("probe.log"));
         try (var source = Probe.class.getResourceAsStream("/apps/probe.py")) {
@@ -41,7 +41,7 @@ final class Probe {
         Files.setPosixFilePermissions(log, PosixFilePermissions.fromString("rw-rw-rw-"));
     }
 
-    String[] boxFlags(String... more) {
+    public String[] boxFlags(String... more) {
         return Stream.concat(Stream.of("--app-command=" + program, "--app-env=PROBE_LOG=" + log, PATH), Stream.of(more))
                 .toArray(String[]::new);
     }
