@@ -40,7 +40,7 @@ public final class Catalog {
 
     /** Every row that belongs in the page, whether it is stored there yet or still in the log. */
     public Stream<Row> rowsIn(int number) {
-        Set<Row> logged = logByPage.getOrDefault(number, Set.of());
+        Set<Row> logged = logged(number);
         Page page = page(number);
         Stream<Row> stored = page == null ? Stream.empty() : page.rows().filter(row -> !logged.contains(row));
         return Stream.concat(stored, logged.stream());
@@ -84,6 +84,11 @@ public final class Catalog {
             throw new IllegalStateException("page " + number + " was not read");
         }
         return page;
+    }
+
+    /** The rows of the log that belong in the page. */
+    Set<Row> logged(int number) {
+        return logByPage.getOrDefault(number, Set.of());
     }
 
     Map<Integer, Page> pages() {

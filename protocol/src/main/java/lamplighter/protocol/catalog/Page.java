@@ -5,17 +5,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import lamplighter.protocol.cluster.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable page of rows. Stored, it is gzipped text: its own key, then one row a line, sorted. In memory it stays
- * that text and is searched in place, so a million rows cost about 50 MB and no objects.
+ * that text, with a hash index over it, so a million rows cost about 50 MB and no objects.
  */
 public final class Page {
     /** A page of ten million hostnames is about 2 MB. A body that unpacks to more than this is corrupt. */
@@ -26,25 +29,41 @@ public final class Page {
     private final PageRef ref;
     private final String text;
 
-    /** Where each row starts, and then the end of the text. */
-    private final int[] starts;
+    /** Where each row starts, by the hash of its hostname, with linear probing. No row starts at 0, which is free. */
+    private final int[] index;
 
     private Page(PageRef ref, String text) {
         this.ref = ref;
         this.text = text;
-        var found = IntStream.builder();
-        for (int end = text.indexOf('\n'); end >= 0; end = text.indexOf('\n', end + 1)) {
-            found.add(end + 1);
+        int[] starts = starts().toArray();
+        index = new int[2 * starts.length + 1];
+        for (int start : starts) {
+            int cell = firstCell(text.substring(start, text.indexOf(' ', start)));
+            while (index[cell] != 0) {
+                cell = nextCell(cell);
+            }
+            index[cell] = start;
         }
-        this.starts = found.build().toArray();
     }
 
-    public static byte[] encode(PageRef ref, Collection<Row> rows) {
+    /** The body of a page that has the rows of an older one, if any, with these in place of those of the same key. */
+    static byte[] encode(PageRef ref, @Nullable Page older, Collection<Row> changes) {
         var text = new StringBuilder(ref.key()).append('\n');
-        rows.stream().sorted(Row.BY_KEY).forEach(row -> text.append(row.line()).append('\n'));
+        String old = older == null ? "" : older.text;
+        int position = old.indexOf('\n') + 1;
+        for (Row row : changes.stream().sorted(Row.BY_KEY).toList()) {
+            int unchanged = position;
+            while (position < old.length() && compare(old, position, row) < 0) {
+                position = nextLine(old, position);
+            }
+            text.append(old, unchanged, position).append(row.line()).append('\n');
+            if (position < old.length() && compare(old, position, row) == 0) {
+                position = nextLine(old, position);
+            }
+        }
         var body = new ByteArrayOutputStream();
-        try (var gzip = new GZIPOutputStream(body, BUFFER_BYTES)) {
-            gzip.write(text.toString().getBytes(ISO_8859_1));
+        try (var gzip = new QuickGzip(body)) {
+            gzip.write(text.append(old, position, old.length()).toString().getBytes(ISO_8859_1));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -55,12 +74,12 @@ public final class Page {
     public static Page decode(PageRef ref, byte[] body) {
         try (var gzip = new GZIPInputStream(new ByteArrayInputStream(body), BUFFER_BYTES)) {
             String text = new String(gzip.readNBytes(MAX_BYTES), ISO_8859_1);
-            if (gzip.read() >= 0 || !text.startsWith(ref.key() + '\n')) {
+            if (gzip.read() >= 0 || !text.startsWith(ref.key() + '\n') || !text.endsWith("\n")) {
                 throw new CatalogDamage(ref.key() + " is corrupt: it holds something else");
             }
             return new Page(ref, text);
-        } catch (IOException e) {
-            throw new CatalogDamage(ref.key() + " is corrupt: " + e);
+        } catch (IOException | IndexOutOfBoundsException e) {
+            throw new CatalogDamage(ref.key() + " is corrupt: " + e.getMessage());
         }
     }
 
@@ -69,41 +88,49 @@ public final class Page {
     }
 
     public Stream<Row> rows() {
-        return IntStream.range(0, size()).mapToObj(this::row);
+        return starts().mapToObj(start -> rowAt(text, start));
     }
 
     /** The live row of exactly this name. */
     @Nullable
     Row live(String hostname) {
-        int low = 0;
-        int high = size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (compareHostname(middle, hostname) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        for (int i = low; i < size() && compareHostname(i, hostname) == 0; i++) {
-            Row row = row(i);
-            if (row.isLive()) {
-                return row;
+        for (int cell = firstCell(hostname); index[cell] != 0; cell = nextCell(cell)) {
+            if (compareHostname(text, index[cell], hostname) == 0) {
+                Row row = rowAt(text, index[cell]);
+                if (row.isLive()) {
+                    return row;
+                }
             }
         }
         return null;
     }
 
-    private int size() {
-        return starts.length - 1;
+    private IntStream starts() {
+        return IntStream.iterate(nextLine(text, 0), start -> start < text.length(), start -> nextLine(text, start));
     }
 
-    private Row row(int index) {
-        return Row.parse(text.substring(starts[index], starts[index + 1] - 1));
+    private int firstCell(String hostname) {
+        return Math.floorMod(Hashes.mix(hostname.hashCode()), index.length);
     }
 
-    private int compareHostname(int index, String hostname) {
-        int start = starts[index];
+    private int nextCell(int cell) {
+        return cell + 1 == index.length ? 0 : cell + 1;
+    }
+
+    private static int nextLine(String text, int start) {
+        return text.indexOf('\n', start) + 1;
+    }
+
+    private static Row rowAt(String text, int start) {
+        return Row.parse(text.substring(start, text.indexOf('\n', start)));
+    }
+
+    private static int compare(String text, int start, Row row) {
+        int order = compareHostname(text, start, row.hostname());
+        return order != 0 ? order : Row.BY_KEY.compare(rowAt(text, start), row);
+    }
+
+    private static int compareHostname(String text, int start, String hostname) {
         for (int i = 0; ; i++) {
             char stored = text.charAt(start + i);
             if (stored == ' ') {
@@ -115,6 +142,14 @@ public final class Page {
             if (stored != hostname.charAt(i)) {
                 return stored - hostname.charAt(i);
             }
+        }
+    }
+
+    /** Pages are written on an edge's protocol thread, where time matters more than size. */
+    private static final class QuickGzip extends GZIPOutputStream {
+        QuickGzip(OutputStream out) throws IOException {
+            super(out, BUFFER_BYTES);
+            def.setLevel(Deflater.BEST_SPEED);
         }
     }
 }

@@ -90,7 +90,7 @@ public final class Revision {
         Collection<Row> rows = new TreeSet<>(Row.BY_KEY);
         // The first row of a key to be added stays, so the change wins.
         rows.addAll(Objects.requireNonNull(changedByFoldedPage.get(folded.number())));
-        base.rowsIn(folded.number()).forEach(rows::add);
-        return Page.encode(folded, rows);
+        rows.addAll(base.logged(folded.number()));
+        return Page.encode(folded, base.page(folded.number()), rows);
     }
 }

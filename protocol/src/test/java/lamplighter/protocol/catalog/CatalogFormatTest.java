@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -47,7 +48,7 @@ class CatalogFormatTest {
 
     @Test
     void aPage() throws IOException {
-        try (var text = new GZIPInputStream(new ByteArrayInputStream(Page.encode(REF, ROWS)))) {
+        try (var text = new GZIPInputStream(new ByteArrayInputStream(Page.encode(REF, null, ROWS)))) {
             assertThat(new String(text.readAllBytes(), UTF_8)).isEqualTo("""
                     catalog/pages/7-12-00ff
                     old.example = 260 0 D 4
@@ -71,13 +72,13 @@ class CatalogFormatTest {
 
     @Test
     void anotherPagesBodyIsDamage() {
-        assertThatThrownBy(() -> Page.decode(new PageRef(8, 12, "00ff"), Page.encode(REF, ROWS)))
+        assertThatThrownBy(() -> Page.decode(new PageRef(8, 12, "00ff"), Page.encode(REF, null, ROWS)))
                 .isInstanceOf(CatalogDamage.class);
     }
 
     @Property
     void aPageWithAChangedByteIsDamageOrStillTheSame(@ForAll @IntRange(max = 10_000) int position, @ForAll byte value) {
-        byte[] body = Page.encode(REF, ROWS);
+        byte[] body = Page.encode(REF, null, ROWS);
         body[position % body.length] = value;
         try {
             assertThat(Page.decode(REF, body).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
@@ -93,12 +94,32 @@ class CatalogFormatTest {
                         new Row(name, "gone", 1, 0, Row.Status.REMOVED, 1),
                         new Row(name, name, 2, 0, Row.Status.LIVE, 2)))
                 .toList();
-        Page page = Page.decode(REF, Page.encode(REF, rows));
+        Page page = Page.decode(REF, Page.encode(REF, null, rows));
 
         for (String name : asked) {
             assertThat(page.live(name))
                     .isEqualTo(names.contains(name) ? new Row(name, name, 2, 0, Row.Status.LIVE, 2) : null);
         }
+    }
+
+    @Property
+    void foldingReplacesRowsByKeyAndKeepsTheOrder(
+            @ForAll("names") Set<String> stored, @ForAll("names") Set<String> changed) {
+        Page older = Page.decode(REF, Page.encode(REF, null, rowsOf(stored, 1)));
+        var expected = new TreeSet<>(Row.BY_KEY);
+        expected.addAll(rowsOf(changed, 2));
+        expected.addAll(rowsOf(stored, 1));
+
+        Page folded = Page.decode(REF, Page.encode(REF, older, rowsOf(changed, 2)));
+
+        assertThat(folded.rows()).containsExactlyElementsOf(expected);
+    }
+
+    /** Several of the names share a hostname, each with another app. */
+    private static List<Row> rowsOf(Set<String> names, long version) {
+        return names.stream()
+                .map(name -> new Row(name.substring(name.length() / 2), name, 0, 0, Row.Status.REMOVED, version))
+                .toList();
     }
 
     @Provide
