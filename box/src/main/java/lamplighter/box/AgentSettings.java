@@ -25,9 +25,12 @@ public record AgentSettings(
         Patience patience,
         int maxRequests) {
 
-    /** A request holds 256 KiB at worst: its headers, and a buffer in each direction. */
+    /**
+     * One for each MiB. Buffers lie outside the heap, under a limit of the same size, and a download that its client
+     * never reads was measured to hold 0.6 MiB of them. The rest is for connections that carry no admitted request.
+     */
     public static final int DEFAULT_MAX_REQUESTS =
-            Math.clamp(Runtime.getRuntime().maxMemory() >> 18, 16, 16_384);
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 20, 16, 16_384);
 
     public AgentSettings {
         var _ = new Profile(name, pool, "", "", weight, "");

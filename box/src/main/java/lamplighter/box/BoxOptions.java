@@ -85,7 +85,7 @@ final class BoxOptions {
     @Option(
             names = "--max-requests",
             paramLabel = "N",
-            description = "The most requests and streams at once (default: one for each 256 KiB of heap).")
+            description = "The most requests and streams at once (default: one for each MiB of heap).")
     private int maxRequests = AgentSettings.DEFAULT_MAX_REQUESTS;
 
     @Mixin

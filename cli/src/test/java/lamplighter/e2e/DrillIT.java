@@ -28,7 +28,8 @@ class DrillIT {
 
         String written = Files.readString(out.resolve("report.json"));
         JsonNode report = new ObjectMapper().readTree(written);
-        assertThat(report.path("checks")).allMatch(check -> check.path("checked").asLong() > 0);
+        assertThat(report.path("checks"))
+                .allMatch(check -> check.path("checked").asLong() > 0);
         assertThat(report.at("/dark_by_action/power_off/samples").asInt()).isPositive();
         assertThat(report.at("/dark_by_action/restart/samples").asInt()).isPositive();
         assertThat(report.at("/dark_s/never_back").asInt(-1)).isZero();

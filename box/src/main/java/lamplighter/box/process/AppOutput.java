@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * Copies an app's output into the log, a line at a time under its name. Longer lines than 4 KiB are split. An app that
@@ -24,21 +25,21 @@ final class AppOutput {
     static void log(String app, InputStream output) {
         Thread.ofPlatform().daemon().name("output").stackSize(STACK_BYTES).start(() -> {
             try (output) {
-                copy(app, output);
+                copy(output, line -> LOG.log(INFO, "app " + app + ": " + line));
             } catch (IOException | InterruptedException e) {
                 LOG.log(INFO, "app " + app + ": its output ended: " + e.getMessage());
             }
         });
     }
 
-    private static void copy(String app, InputStream output) throws IOException, InterruptedException {
+    static void copy(InputStream output, Consumer<String> log) throws IOException, InterruptedException {
         long burstEnds = System.nanoTime() + BURST.toNanos();
         var line = new ByteArrayOutputStream();
         boolean more = true;
         for (long lines = 1; more; lines++) {
             more = readLine(output, line);
             if (line.size() > 0) {
-                LOG.log(INFO, "app " + app + ": " + line.toString(UTF_8).stripTrailing());
+                log.accept(line.toString(UTF_8).stripTrailing());
             }
             if (lines % LINES_PER_BURST == 0) {
                 Thread.sleep(Duration.ofNanos(burstEnds - System.nanoTime()));
