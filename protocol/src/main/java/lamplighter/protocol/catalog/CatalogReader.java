@@ -3,6 +3,7 @@ package lamplighter.protocol.catalog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class CatalogReader {
     private final Context context;
     private final Supplier<CompletableFuture<Void>> turn;
     private @Nullable Catalog newest;
+    private CompletableFuture<Void> lastDecode = Futures.done();
 
     public CatalogReader(Context context) {
         this(context, Futures::done);
@@ -76,11 +78,18 @@ public final class CatalogReader {
                         atOnce,
                         ref -> turn.get()
                                 .thenCompose(_ -> Futures.object(context, ref.key()))
+                                .thenCompose(this::oneAtATime)
                                 .thenAccept(stored -> stored.ifPresentOrElse(
                                         found -> pages.accept(Page.decode(ref, found.body())), () -> missing.add(ref))))
                 .thenCompose(_ -> missing.isEmpty()
                         ? completedFuture(Optional.empty())
                         : head().thenApply(later -> Optional.of(checkReplaced(missing, later))));
+    }
+
+    /** Pages arrive in bursts. Decoding each in a task of its own lets timers and replies through between them. */
+    private <T> CompletableFuture<T> oneAtATime(T page) {
+        lastDecode = lastDecode.thenCompose(_ -> Futures.sleep(context, Duration.ZERO));
+        return lastDecode.thenApply(_ -> page);
     }
 
     private CompletableFuture<Catalog> load(Catalog catalog, int[] numbers, Map<Integer, Page> have) {
