@@ -31,9 +31,11 @@ public final class EdgeDirectory {
         }
     }
 
+    private record Question(String key, Consumer<Boolean> verdict) {}
+
     private final Context context;
     private List<EdgeProfile> known = List.of();
-    private List<Runnable> waiting = new ArrayList<>();
+    private List<Question> waiting = new ArrayList<>();
     private LocalTick readAt = LocalTick.LONG_AGO;
     private boolean reading;
 
@@ -46,7 +48,7 @@ public final class EdgeDirectory {
         if (knows(key) || waiting.size() >= MOST_WAITING) {
             verdict.accept(knows(key));
         } else {
-            waiting.add(() -> verdict.accept(knows(key)));
+            waiting.add(new Question(key, verdict));
             readForWaiting();
         }
     }
@@ -94,13 +96,16 @@ public final class EdgeDirectory {
         }
         reading = true;
         context.at(readAt.plus(READ_GAP), () -> {
-            List<Runnable> asked = waiting;
+            List<Question> asked = waiting;
             waiting = new ArrayList<>();
             readAt = context.now();
             Reading.object(context, KEY, found -> {
                 known = edgesIn(found);
                 reading = false;
-                asked.forEach(Runnable::run);
+                // Edges reach a new box together. Only a "no" needs a read that began after the question.
+                waiting.stream().filter(late -> knows(late.key())).forEach(asked::add);
+                waiting.removeIf(late -> knows(late.key()));
+                asked.forEach(question -> question.verdict().accept(knows(question.key())));
                 readForWaiting();
             });
         });
