@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  * All methods are for the protocol thread, unless they say otherwise.
  */
 public final class Box {
-    private static final Duration EAGER_POLL = Duration.ofMillis(200);
+    private static final Duration EAGER_POLL = Duration.ofMillis(300);
     /** Deaths during an outage are sealed soon after it, and must be known within 15 s of its end. */
-    private static final Duration POLL_AFTER_OUTAGE = Duration.ofSeconds(4);
+    private static final Duration HURRIED_POLL = Duration.ofSeconds(4);
 
     private static final Duration AFTER_OUTAGE = Duration.ofSeconds(15);
     /** A drain waits this long for the roster to name other heirs, and as long for a lapse to end. */
@@ -173,7 +173,7 @@ public final class Box {
     private void poll() {
         LocalTick began = context.now();
         follower.refresh(polling.whileOpen(() -> {
-            if (context.elapsed(began, POLL_AFTER_OUTAGE)) {
+            if (context.elapsed(began, HURRIED_POLL)) {
                 lastOutage = context.now();
             }
             schedulePoll();
@@ -182,13 +182,23 @@ public final class Box {
     }
 
     private void schedulePoll() {
-        Duration usual = follower.roster().timings().rosterPoll();
-        boolean hurried =
-                !context.elapsed(lastOutage, AFTER_OUTAGE) && !context.climate().throttling(context.now());
-        Duration wait = Spans.min(eagerPoll, hurried ? Spans.min(usual, POLL_AFTER_OUTAGE) : usual);
-        eagerPoll = Spans.min(Timings.LONGEST_LEASE, Spans.times(eagerPoll, 1.6));
         nextPoll.cancel();
-        nextPoll = polling.context().after(Spans.times(wait, context.random().nextDouble(0.9, 1)), this::poll);
+        nextPoll = polling.context()
+                .after(Spans.times(pollPeriod(), context.random().nextDouble(0.9, 1)), this::poll);
+        eagerPoll = Spans.min(Timings.LONGEST_POLL, eagerPoll.multipliedBy(2));
+    }
+
+    private Duration pollPeriod() {
+        Duration usual = follower.roster().timings().rosterPoll();
+        boolean mayHurry = !context.climate().throttling(context.now());
+        Incarnation incarnation = current;
+        if (incarnation != null && incarnation.holdings() == null) {
+            // The roster does not show how many others are joining too, so its size says nothing of the load.
+            return mayHurry ? Spans.min(eagerPoll, HURRIED_POLL) : Timings.LONGEST_POLL;
+        } else if (drained != null) {
+            return Spans.min(eagerPoll, usual);
+        }
+        return mayHurry && !context.elapsed(lastOutage, AFTER_OUTAGE) ? Spans.min(usual, HURRIED_POLL) : usual;
     }
 
     /** The box expects the roster to change on its account, so it looks soon, and then ever less often. */

@@ -219,7 +219,15 @@ final class Incarnation {
 
     private final class Wiring implements Heart.Body, Lease.Holder, Holdings.Host, Audience.Speaker, Vouching.Host {
         @Override
-        public Beat compose(long sequence, Duration stated) {
+        public Beat compose(long sequence) {
+            // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
+            Duration stated = self == null
+                    ? Timings.LONGEST_LEASE
+                    : follower.roster()
+                            .timings()
+                            .lease(
+                                    context.climate().latency(),
+                                    context.climate().throttling(context.now()));
             return new Beat(
                     id,
                     sequence,
@@ -233,11 +241,6 @@ final class Incarnation {
                     holdings == null ? Beat.Load.NONE : holdings.load(),
                     vouching.named(),
                     null);
-        }
-
-        @Override
-        public Timings timings() {
-            return follower.roster().timings();
         }
 
         @Override

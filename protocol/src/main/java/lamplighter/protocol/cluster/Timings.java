@@ -20,7 +20,7 @@ public record Timings(Settings settings, int boxes) {
     /** A roster older than this has lost its wardens, and any box takes over. */
     public static final Duration WARDENS_SILENT = Duration.ofSeconds(8);
 
-    private static final Duration LONGEST_POLL = Duration.ofSeconds(10);
+    public static final Duration LONGEST_POLL = Duration.ofSeconds(10);
     private static final Duration DETECTION_PROMISE = Duration.ofSeconds(45);
     private static final Duration TIME_TO_SEAL_ALL = Duration.ofSeconds(5);
 

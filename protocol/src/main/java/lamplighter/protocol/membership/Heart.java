@@ -30,9 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Heart {
     /** What the heart needs from its incarnation. */
     public interface Body {
-        Beat compose(long sequence, Duration lease);
-
-        Timings timings();
+        Beat compose(long sequence);
 
         /** Until when the vouches for that term let the box serve. */
         LocalTick vouchedUntil(Beat.Witnessed term);
@@ -159,10 +157,8 @@ public final class Heart {
     private void send(Consumer<PutResult> attempt) {
 
         long sent = ++sequence;
-        Duration lease = body.timings()
-                .lease(context.climate().latency(), context.climate().throttling(context.now()));
-        Beat beat = body.compose(sent, lease);
-        var terms = new Terms(context.now(), lease, beat.witness());
+        Beat beat = body.compose(sent);
+        var terms = new Terms(context.now(), beat.lease(), beat.witness());
         unsettled.put(sent, terms);
         if (unsettled.size() > UNSETTLED_KEPT) {
             unsettled.pollFirstEntry();
