@@ -36,7 +36,9 @@ final class RequestFigures implements Figures {
         if (!run.covers(exchange.sent()) || !run.isListed(exchange.hostname(), exchange.done())) {
             return;
         }
-        if (exchange.ok() && exchange.kind() != Kind.WRITE && metHandover(exchange)) {
+        if (exchange.ok()
+                && (exchange.kind() == Kind.READ || exchange.kind() == Kind.SURVEY)
+                && metHandover(exchange)) {
             metHandover.add(exchange.took());
         }
         if (exchange.kind() == Kind.PROBE || exchange.kind() == Kind.SURVEY) {

@@ -53,7 +53,11 @@ final class Verdict {
         line("moves", "{/moves} hostnames, {/moves_by_cause/other} of them neither from a victim nor to a newcomer");
         line("", "{/claims/lost_races} claims lost a race; {/seals/of_healthy_boxes} healthy boxes were sealed");
         line("bucket", "{/bucket_rps/steady} requests a second steady, {/bucket_rps/peak} at the peak");
-        line("box", "{/usage/box/pss_mb/end/median} MB and {/usage/box/cpu_cores/median} of a core, with its guard");
+        if (report.path("boxes_per_process").asInt() == 1) {
+            line(
+                    "box",
+                    "{/usage/box/pss_mb/end/median} MB and {/usage/box/cpu_cores/median} of a core, with its guard");
+        }
         for (int i = 0; i < report.path("outages").size(); i++) {
             line(
                     "outage",

@@ -1,0 +1,33 @@
+# Probing without disturbing the fleet
+
+**Problem.** Dark time needs every affected hostname probed through every edge, about every 100 ms. A probe for a box
+that has just lost power hangs, and holds a connection at the drill and at the edge. One death is 67 hostnames × 3 edges
+× 10 a second, for 8 s: 16,000 hung requests, against a limit of 20,000 descriptors. The short headline has eight deaths
+under way at once, and a lost pool is 200.
+
+**Choice.** No request can succeed before the seal without breaking a promise that is checked on its own. So a hostname
+is probed once a second until the audit log shows its box sealed, or until another of that box's hostnames answers. From
+then on it is probed every 100 ms, and those just claimed go first. Probing less can only lengthen a dark time, and the
+report gives the gap before each first success. `check` takes the affected hostnames from the audit log and not from the
+probes, so one that the drill missed counts as never back.
+
+**Evidence.** Two drills watched one fleet of 9 boxes: one that made the faults and followed the audit log, and one
+attached from outside that had neither. Each one's probes also made hostnames wanted for the other.
+
+| dark time, p50 / p99 in s | with the audit log | attached |
+|---|---|---|
+| power cut | 8.63 / 8.78 | 8.62 / 8.77 |
+| pause of 12 s | 7.47 / 7.69 | 7.49 / 7.68 |
+| agent killed | 0.69 / 1.01 | 0.69 / 0.99 |
+
+The first drill also failed `commits_count_once`, as it should: the counters rose by POSTs that it had not sent.
+
+**What failed.**
+
+- At 600 boxes on a machine with a load average above 200, the drill fell 7.7 s behind and ran out of descriptors. One
+  power cut then hit nothing, and was recorded all the same. Now hung probes are limited to 600 a second, connections
+  that are given up are reset, a signal that finds no process fails the run, and the verdict warns when the drill was late.
+- Nodes that shared the drill's process group were woken by SIGHUP when the shell that started the drill exited. Each
+  node now has its own session, and a small shell ends them if the drill is killed.
+- With 3 s of warm-up at the full rate, reads in a quiet fleet took 1.05 s at p99, all in the first 10 s, while the edges
+  opened connections to 600 boxes. The drill now has those opened first, so it does not measure a cold edge under load.
