@@ -1,0 +1,65 @@
+# What an agent costs
+
+## The problem
+
+Every box runs two JVMs, an agent and its guard. Together they may take 120 MB (PSS) and 1% of a core when quiet, and a
+command should answer in about half a second. The same figures decide whether 600 boxes fit on one test machine.
+
+All measurements here are from a 32-core AMD EPYC with Temurin 25.0.3, shared with other work (load average 35 to 85).
+Trust the memory. Times are high, and fit only for comparing variants that ran together. The fleets had 6 to 20 boxes
+with the demo app, 67 hostnames a box and three edges. PSS comes from `/proc/PID/smaps_rollup`.
+
+## The start-up cache
+
+The launcher runs `Rehearsal`, a whole fleet in one JVM, once for each build, and keeps the JVM's AOT cache of it. That
+takes about 20 s and 49 MB.
+
+| | agent, PSS | guard, PSS | `status` |
+|---|---|---|---|
+| No cache (6 boxes) | 69 MiB | 45 MiB | 1.17 s |
+| Cache of linked classes, the JDK's default (10 boxes) | 64 MiB | 51 MiB | 0.65 s |
+| Cache of unlinked classes (10 boxes) | 59 MiB | 43 MiB | 0.81 s |
+| **The same, with the native heap trimmed every 20 s** (20 boxes) | **56 MiB** | **36 MiB** | |
+
+A linked cache is loaded whole at start, so a guard dirties 20 MiB of it, most of that for classes it never uses.
+Unlinked, it dirties 13 MiB. We took the memory and gave up 0.16 s a command. `--version` takes 0.5 s, of which the
+launcher script is 16 ms.
+
+Two minutes after start, the median agent used 0.63% of a core and its guard 0.10%. The busiest agent used 1.6%. An
+agent has 20 threads, three of them event loops: protocol, traffic and admin. A quiet one kept one connection to the
+bucket.
+
+## The compiler
+
+One box served one hostname through an edge, under `wrk -c32`:
+
+| | requests for each of the box's CPU-seconds | PSS afterwards |
+|---|---|---|
+| **C1 only** | 10,200 | 62 MiB |
+| C1 and C2 | 22,000 | 97 MiB |
+
+With C2 an agent and its guard pass 120 MB, so it is off by default. `deploy/README.md` gives the flags for a busy box.
+
+## The S3 client
+
+The client is Netty, with only the SDK's signer and credential providers. The SDK's own client retries, and a create
+that is resent after a lost reply gets 412: the winner is told that it lost. The client's sockets share the protocol
+thread, so a beat never waits behind a customer's request.
+
+| under C1 | cost |
+|---|---|
+| Signing a put | 30 µs |
+| Reading `CLOCK_BOOTTIME` through the foreign-function API | 53 ns |
+| Parsing a listing of 1,000 keys by scanning | 1.5 ms |
+| The JDK's StAX on that listing, only to tokenise it | 2.6 ms |
+
+## What failed
+
+- **The cache was silently unused.** `MaxRAMPercentage=50` on a 128 GB machine turned compressed pointers off, and the
+  JVM dropped a cache made with them on. The launcher now insists on them, and `ReleaseIT` starts each role with
+  `-XX:AOTMode=on`, which makes a dropped cache an error.
+- **The launcher rebuilt after every Maven build.** It dated a build by its jar, and a reproducible build leaves an
+  unchanged jar alone. Maven now writes a file for that purpose.
+- **On MinIO, the call after a refusal was lost.** MinIO closes the connection after a 412 without `Connection: close`.
+  The contract suite found it. The client now gives up a connection after a 412.
+- **No gain:** leaving method profiles out of the cache, and raising the compiler's thresholds.
