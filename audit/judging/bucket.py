@@ -14,12 +14,12 @@ BEATS, BINDINGS = "beats/", "apps/"
 
 @dataclass
 class Life:
-    """One incarnation: when each of its beats was stored, the last lease that it stated, and its seal."""
+    """One incarnation: when each of its beats was stored, the lease that each stated, and its seal."""
 
     box: str
     incarnation: str
     beats: list[float] = field(default_factory=list, repr=False)
-    lease: float = 0
+    leases: dict[float, float] = field(default_factory=dict, repr=False)
     seal: Write | None = None
 
     @property
@@ -78,7 +78,7 @@ def lives(writes: list[Write]) -> dict[str, Life]:
                 life.seal = life.seal or write
             elif write.client == f"box/{life.box}" and not life.seal:
                 life.beats.append(write.at)
-                life.lease = beat["leaseMillis"] / 1000
+                life.leases[write.at] = beat["leaseMillis"] / 1000
     return found
 
 

@@ -20,11 +20,12 @@ def only_the_silent_are_sealed(history: History) -> Findings:
     for life in history.lives.values():
         if life.seal and life.seal.client not in (f"box/{life.box}", f"guard/{life.box}"):
             silence = life.seal.at - life.beats[-1]
-            troubled = history.troubles(life.box, life.seal.at - life.lease, life.seal.at)
+            stated = life.leases[life.beats[-1]]
+            troubled = history.troubles(life.box, life.seal.at - stated, life.seal.at)
             short = history.setup.witness and (
                 troubled or not history.undisturbed(life.box, life.beats[-1], life.seal.at)
             )
-            lease = min(life.lease, WITNESSED_LEASE_S) if short else life.lease
+            lease = min(stated, WITNESSED_LEASE_S) if short else stated
             yield None if silence >= lease else f"sealed after {silence:.3f} s of a {lease} s lease: {life.seal}"
 
 

@@ -3,7 +3,8 @@
 import math
 import signal
 
-from audit.entries import STORE, Exit, Readiness, Request, Serving
+from audit.entries import STORE, Command, Exit, Readiness, Request, Serving
+from audit.judging.bucket import Tenure
 from audit.judging.check import Findings
 from audit.judging.history import History
 
@@ -59,11 +60,7 @@ def status_reports_the_dark(history: History) -> Findings:
     """`status` does not exit 0 if some hostname had no live owner for as long as it ran."""
     slots = {history.slots[app] for app in history.setup.hostnames.values() if app in history.slots}
     for status in history.commands("status"):
-        dark = [
-            slot
-            for slot in slots
-            if not any(tenure.held_between(status.began, status.ended) for tenure in history.tenures[slot])
-        ]
+        dark = [slot for slot in slots if not any(_seems_held(tenure, status) for tenure in history.tenures[slot])]
         yield f"slots {dark[:5]} were dark during {status}" if dark and status.code == 0 else None
 
 
@@ -94,3 +91,11 @@ def nodes_exit_as_documented(history: History) -> Findings:
         if ending.at < history.end:
             yield None if sound.get(ending.code) else f"{ending} during {kinds or 'no fault'}"
         previous[ending.node] = ending.at
+
+
+def _seems_held(tenure: Tenure, status: Command) -> bool:
+    """A box that falls silent just after a release is still named until its lease is over."""
+    beat = tenure.owner.last_beat(status.began)
+    unheard = tenure.began <= status.began and beat <= tenure.ended
+    believed = status.began <= min(beat + tenure.owner.leases[beat], tenure.owner.sealed_at)
+    return tenure.held_between(status.began, status.ended) or (unheard and believed)

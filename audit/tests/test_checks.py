@@ -144,7 +144,10 @@ BROKEN: Cases = {
     operations.planned_moves_fail_nothing: {"a refusal": doctored(failed(12, "GET", 503, "no-owner"))},
     operations.a_second_agent_waits: {"it seals the first": doctored(beat(12.5, "box-0", "SEALED"))},
     operations.drained_boxes_stay_empty: {"it serves": doctored(Serving("box-1", 73, 73.1, {"shop": 1}))},
-    operations.status_reports_the_dark: {"it exits 0": doctored(Command(["status"], 108.3, 108.7, 0))},
+    operations.status_reports_the_dark: {
+        "it exits 0": doctored(Command(["status"], 108.3, 108.7, 0)),
+        "the box has beaten since its release": doctored(bind(90.5, 10.5, None, 1, 1), Command(["status"], 95, 96, 0)),
+    },
     operations.the_catalog_is_as_commanded: {"a change is lost": doctored(REPLACE, listing(140, "shop"))},
     operations.nodes_exit_as_documented: {
         "a crash": doctored(Exit("box-1", 150, 1)),
@@ -174,6 +177,11 @@ ALLOWED: Cases = {
     },
     operations.nodes_exit_as_documented: {
         "a while after its guard": doctored(Fault("pause-guard", "box-1", 140, 148), Exit("box-1", 150, 1))
+    },
+    operations.status_reports_the_dark: {
+        "the box fell silent after its release": doctored(
+            bind(100.05, 10.5, None, 1, 1), Command(["status"], 105, 106, 0)
+        )
     },
     liveness.deaths_are_known: {"just after an outage": doctored(STALE_VIEW, Fault("kill", STORE, 101, 140))},
     liveness.orphans_are_rebound: {
