@@ -16,16 +16,18 @@ import lamplighter.protocol.time.Spans;
 public final class Attempts<R> implements Scheduler.Timer {
     /** How much a call matters when the bucket is short of capacity: beats outrank the rest. */
     public enum Urgency {
-        BEAT(Duration.ofMillis(700), Duration.ofSeconds(1)),
-        NORMAL(Duration.ofSeconds(1), Duration.ofSeconds(2)),
-        COMMIT(Duration.ofSeconds(1), Duration.ofSeconds(6));
+        BEAT(700, 1000, 700),
+        NORMAL(1000, 2000, 2500),
+        COMMIT(1000, 6000, 2500);
 
         private final Duration longestWait;
         private final Duration longestThrottledWait;
+        private final Duration longestStall;
 
-        Urgency(Duration longestWait, Duration longestThrottledWait) {
-            this.longestWait = longestWait;
-            this.longestThrottledWait = longestThrottledWait;
+        Urgency(long failedMillis, long throttledMillis, long stalledMillis) {
+            longestWait = Duration.ofMillis(failedMillis);
+            longestThrottledWait = Duration.ofMillis(throttledMillis);
+            longestStall = Duration.ofMillis(stalledMillis);
         }
     }
 
@@ -77,9 +79,11 @@ public final class Attempts<R> implements Scheduler.Timer {
     private void send() {
         int attempt = ++sent;
         LocalTick began = context.now();
-        next = context.after(
-                Spans.max(context.climate().resendAfter(), attempt > 2 ? urgency.longestWait : Duration.ZERO),
-                this::send);
+        // Copies come ever more slowly, or they would bury a bucket that is slow because it is overloaded.
+        Duration first = context.climate().resendAfter();
+        Duration backedOff =
+                Spans.min(urgency.longestStall, Spans.times(first, Math.scalb(1.0, Math.min(attempt, 8) - 1)));
+        next = context.after(Spans.max(first, backedOff), this::send);
         call.accept(result -> {
             if (result instanceof Failure failure) {
                 failed(failure, attempt);

@@ -101,7 +101,7 @@ public final class Holdings {
 
     public void reconcile() {
         Roster roster = follower.roster();
-        turns.rosterMoved(reconciled, roster);
+        turns.rosterMoved(reconciled, roster, self.number());
         reconciled = roster;
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);

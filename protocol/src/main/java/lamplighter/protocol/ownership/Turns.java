@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turns {
     private static final int REQUESTS_PER_CLAIM = 2;
-    private static final int MOST_UNDER_WAY = 256;
+    /** The fleet's boxes share this many claims under way, so a bucket that slows down is asked less. */
+    private static final int FLEETS_MOST_UNDER_WAY = 256;
+
+    private static final int LEAST_UNDER_WAY = 2;
     /** After a stall, no more than this much of the missed schedule is made up in one burst. */
     private static final Duration CATCH_UP = Duration.ofMillis(50);
 
@@ -30,13 +34,15 @@ final class Turns {
     private @Nullable LocalTick nextTurn;
     private boolean armed;
     private int underWay;
+    private int mostUnderWay = LEAST_UNDER_WAY;
 
     Turns(Context context, BooleanSupplier mayRun) {
         this.context = context;
         this.mayRun = mayRun;
     }
 
-    void rosterMoved(Roster before, Roster after) {
+    /** @param self this member's number */
+    void rosterMoved(Roster before, Roster after, int self) {
         int moves = 0;
         int releases = 0;
         for (int slot = 0; slot < after.slots(); slot++) {
@@ -48,6 +54,8 @@ final class Turns {
         }
         int rosterReads = Math.min(moves, after.members().size());
         spareRate = after.timings().spareRate();
+        long own = IntStream.of(after.heirs()).filter(heir -> heir == self).count();
+        mostUnderWay = (int) Math.max(LEAST_UNDER_WAY, FLEETS_MOST_UNDER_WAY * own / Math.max(1, after.slots()));
         fleetDone = fleetDone
                 .orLater(context.now())
                 .plus(Spans.ofSeconds((REQUESTS_PER_CLAIM * moves + releases + rosterReads) / spareRate));
@@ -80,7 +88,7 @@ final class Turns {
 
     private void run() {
         LocalTick now = context.now();
-        while (!waiting.isEmpty() && underWay < MOST_UNDER_WAY && mayRun.getAsBoolean()) {
+        while (!waiting.isEmpty() && underWay < mostUnderWay && mayRun.getAsBoolean()) {
             LocalTick turn = nextTurn == null ? turnAfter(now) : nextTurn.orLater(now.minus(CATCH_UP));
             if (now.isBefore(turn)) {
                 nextTurn = turn;
