@@ -64,10 +64,11 @@ final class CampaignCommand implements Callable<Integer> {
         }
         out.println("never reached: " + campaign.neverReached());
         out.printf(
-                "%,d seeds in %d s: %,d failed%n",
+                "%,d seeds in %d s: %,d failed; fingerprint %016x%n",
                 campaign.seedsRun(),
                 Duration.ofNanos(System.nanoTime() - began).toSeconds(),
-                campaign.failures().size());
+                campaign.failures().size(),
+                campaign.fingerprint());
         return campaign.failures().isEmpty() ? 0 : 1;
     }
 

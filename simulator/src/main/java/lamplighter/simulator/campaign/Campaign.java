@@ -49,6 +49,7 @@ public final class Campaign {
     private final Counters counters = new Counters();
     private final List<Trial.Verdict> failures = new ArrayList<>();
     private long seedsRun;
+    private long fingerprint;
 
     public Campaign(Trial.Size size) {
         this.size = size;
@@ -83,6 +84,11 @@ public final class Campaign {
         return seedsRun;
     }
 
+    /** Of all its seeds, in whichever order they ran. */
+    public synchronized long fingerprint() {
+        return fingerprint;
+    }
+
     public List<Trial.Verdict> failures() {
         return failures;
     }
@@ -108,6 +114,7 @@ public final class Campaign {
 
     private synchronized int record(Trial.Verdict verdict, Consumer<Trial.Verdict> each) {
         seedsRun++;
+        fingerprint += verdict.fingerprint();
         counters.addAll(verdict.counters());
         if (verdict.failure() != null) {
             failures.add(verdict);

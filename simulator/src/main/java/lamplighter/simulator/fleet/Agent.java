@@ -38,6 +38,10 @@ public final class Agent {
         return process;
     }
 
+    public VirtualProcess guard() {
+        return guard;
+    }
+
     public Box box() {
         return box;
     }

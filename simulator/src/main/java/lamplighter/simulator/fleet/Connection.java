@@ -85,6 +85,7 @@ final class Connection {
     private final class End<I, O> {
         final VirtualProcess process;
         final Pipe out;
+        final String point;
 
         @Nullable
         LinkListener<I> listener;
@@ -94,10 +95,11 @@ final class Connection {
         End(VirtualProcess process, Pipe out) {
             this.process = process;
             this.out = out;
+            this.point = "send " + process.name();
         }
 
         void send(End<O, I> other, O message) {
-            if (!closed && process.reach("send")) {
+            if (!closed && process.reach(other.point)) {
                 out.send(other.process, () -> other.receive(process, message));
             }
         }

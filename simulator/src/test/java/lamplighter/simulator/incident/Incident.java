@@ -1,0 +1,189 @@
+package lamplighter.simulator.incident;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.placement.Wardens;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.time.Spans;
+import lamplighter.simulator.check.Checker;
+import lamplighter.simulator.check.Ledger;
+import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.Recovers;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.Blueprint;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Command;
+import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.ModelApps;
+import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.kernel.Timeline;
+import lamplighter.simulator.kernel.World;
+import lamplighter.simulator.store.Mishap;
+import lamplighter.simulator.store.Oddity;
+
+/**
+ * The stage of a scripted incident: a settled fleet, on a store that has no mishaps but the script's. Every checker
+ * watches throughout. Run with {@code -Dtrace} to see what happens.
+ */
+abstract class Incident {
+    static final String SHOP = Yard.hostname(0);
+    static final Settings WITNESSED = Settings.DEFAULT.withWitness(true);
+    static final Duration FOR_GOOD = Duration.ofDays(1);
+
+    /** As a delay, longer than the client waits. */
+    static final Duration LOST = Duration.ofSeconds(15);
+
+    Yard yard;
+    Ledger ledger;
+
+    static Duration seconds(double seconds) {
+        return Spans.ofSeconds(seconds);
+    }
+
+    static Settings lease(int seconds) {
+        return Settings.DEFAULT.withLeaseMillis(seconds * 1000L);
+    }
+
+    /** A fleet that serves one hostname, {@link #SHOP}. */
+    void open(int boxes, int edges) {
+        open(boxes, edges, 1, Settings.DEFAULT);
+    }
+
+    void open(int boxes, int edges, int hostnames, Settings settings) {
+        var world = new World(7, System.getProperty("trace") == null ? null : System.out::println);
+        var oddities = EnumSet.allOf(Oddity.class);
+        yard = new Yard(world, Blueprint.of(boxes, edges, hostnames, CatalogHead.MAX_SLOTS, settings, oddities));
+        ledger = Checker.installAll(yard);
+        for (Mishap mishap : Mishap.values()) {
+            yard.store().suffer(mishap, -mishap.referenceShare(), FOR_GOOD);
+        }
+        yard.open();
+        runFor(20);
+        everythingIsServed();
+    }
+
+    void runFor(double seconds) {
+        yard.runFor(seconds(seconds));
+    }
+
+    /** Returns the seconds that it took. */
+    double runUntil(BooleanSupplier condition) {
+        long began = yard.world().now();
+        assertThat(yard.runUntil(condition, ofMinutes(2)))
+                .as("it came about within two minutes")
+                .isTrue();
+        return secondsSince(began);
+    }
+
+    void complete(Command command) {
+        runUntil(command::isOver);
+        assertThat(command.succeeded()).as("the command succeeded").isTrue();
+    }
+
+    void everythingIsServed() {
+        new Recovers(yard, ledger).within(seconds(60));
+    }
+
+    double secondsSince(long time) {
+        return (double) (yard.world().now() - time) / Timeline.SECOND;
+    }
+
+    long count(Enum<?> kind) {
+        return yard.world().counters().of(kind);
+    }
+
+    Binding shop() {
+        return ledger.binding(ledger.catalog().row(SHOP).slot());
+    }
+
+    long shopsCount() {
+        return ModelApps.countIn(shop().states().get(ledger.catalog().row(SHOP).app()));
+    }
+
+    /** Of {@link #SHOP}; null while it is released. */
+    BoxMachine owner() {
+        Life life = ledger.ownerIn(shop());
+        return life == null ? null : life.agent().machine();
+    }
+
+    /** Of {@link #SHOP}; null while it has none. */
+    BoxMachine heir() {
+        Member heir = ledger.roster().heir(shop().slot());
+        return heir == null ? null : machineOf(heir);
+    }
+
+    double runUntilShopLeaves(BoxMachine box) {
+        return runUntil(() -> owner() != null && owner() != box);
+    }
+
+    List<BoxMachine> wardens() {
+        return Wardens.of(ledger.roster()).stream().map(this::machineOf).toList();
+    }
+
+    List<BoxMachine> allBut(BoxMachine box) {
+        return yard.boxes().stream().filter(other -> other != box).toList();
+    }
+
+    List<BoxMachine> bystanders() {
+        var boxes = new ArrayList<>(yard.boxes());
+        boxes.removeAll(wardens());
+        return boxes;
+    }
+
+    Life lifeOf(BoxMachine box) {
+        return ledger.life(box.agent().apps().incarnation());
+    }
+
+    boolean isMember(Life life) {
+        return ledger.roster().members().stream()
+                .anyMatch(member -> member.incarnation().equals(life.incarnation()));
+    }
+
+    boolean serves(BoxMachine box) {
+        return !box.agent().wouldServe().isEmpty();
+    }
+
+    /** Until just after the box has heard that a beat landed, so that the next is a whole period away. */
+    void runUntilItHasBeaten(BoxMachine box) {
+        long last = lifeOf(box).lastBeatAt();
+        runUntil(() -> lifeOf(box).lastBeatAt() > last);
+        runFor(0.3);
+    }
+
+    EdgeMachine edge() {
+        return yard.edges().getFirst();
+    }
+
+    CompletableFuture<Answer> send(boolean write) {
+        var answer = new CompletableFuture<Answer>();
+        edge().request(SHOP, write, answer::complete);
+        return answer;
+    }
+
+    Answer await(CompletableFuture<Answer> answer) {
+        runUntil(answer::isDone);
+        return answer.join();
+    }
+
+    Answer get() {
+        return await(send(false));
+    }
+
+    Answer post() {
+        return await(send(true));
+    }
+
+    private BoxMachine machineOf(Member member) {
+        return yard.agentWithKey(member.profile().key()).machine();
+    }
+}

@@ -1,0 +1,212 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lamplighter.protocol.Event;
+import lamplighter.simulator.check.Life;
+import lamplighter.simulator.fleet.BoxMachine;
+import org.junit.jupiter.api.DisplayName;
+import org.junit.jupiter.api.Test;
+
+/** The counterexamples that model checking found for the roster and for bindings. */
+class OwnershipCounterexamplesTest extends Incident {
+    @Test
+    @DisplayName("LIST_BEFORE_ROSTER")
+    void aWardenWhoseListIsOlderThanItsRosterDropsNobody() {
+        open(5, 0);
+        wardens().getFirst().uplink().delayReplies("list ", seconds(8), seconds(40));
+        runFor(1);
+
+        BoxMachine newcomer = yard.addBox("dc", 1);
+        runUntil(() -> lifeOf(newcomer) != null && isMember(lifeOf(newcomer)));
+        Life life = lifeOf(newcomer);
+        runFor(60);
+
+        assertThat(isMember(life)).isTrue();
+        assertThat(ledger.roster().departures()).isEmpty();
+    }
+
+    @Test
+    @DisplayName("LIST_BEFORE_ROSTER ONLY_RETURN")
+    void aWardenWhoseReadIsStaleBringsNobodyBack() {
+        open(5, 0);
+        BoxMachine slow = wardens().getFirst();
+        slow.uplink().delayReplies("get beats/", seconds(8), seconds(20));
+        BoxMachine mayfly = yard.addBox("dc", 1);
+        runUntil(() -> lifeOf(mayfly) != null && isMember(lifeOf(mayfly)));
+        Life life = lifeOf(mayfly);
+        slow.uplink().delayReplies("list ", LOST, seconds(20));
+
+        mayfly.kill();
+        assertThat(runUntil(() -> !isMember(life)))
+                .as("before the slow warden's read")
+                .isLessThan(5);
+        runFor(30);
+
+        assertThat(ledger.roster().admissions()).isEqualTo(6);
+    }
+
+    @Test
+    @DisplayName("GUARD_SEALS_NAME")
+    void aLateGuardLeavesTheNextIncarnationAlone() {
+        open(4, 0);
+        BoxMachine box = owner();
+        var guard = box.agent().guard();
+        guard.trap(point -> point.startsWith("get beats/"), () -> guard.pause(seconds(30)));
+
+        box.kill();
+        box.start();
+        runFor(60);
+
+        assertThat(guard.isAlive()).as("the guard has done its work").isFalse();
+        assertThat(count(Event.SEALED_SELF)).isZero();
+        assertThat(lifeOf(box).isSealed()).isFalse();
+        assertThat(ledger.roster().departures()).hasSize(1);
+    }
+
+    @Test
+    @DisplayName("TWIN_TAKES_OVER")
+    void aTwinWaitsForTheSealOfANamesakeThatIsCutOff() {
+        open(4, 0);
+        BoxMachine original = owner();
+        Life life = lifeOf(original);
+        original.uplink().cut(FOR_GOOD);
+
+        BoxMachine twin = yard.addTwin(original);
+        runUntil(() -> lifeOf(twin) != null);
+
+        assertThat(life.isSealed()).isTrue();
+        assertThat(serves(original)).isFalse();
+    }
+
+    @Test
+    @DisplayName("NO_EPOCH_IN_BINDING")
+    void anHeirWithAStaleRosterDoesNotMistakeANewcomerForTheDead() {
+        open(4, 0);
+        BoxMachine dead = owner();
+        List<BoxMachine> elders = allBut(dead);
+        elders.forEach(box -> box.uplink().delayRequests("get apps/", seconds(9), seconds(30)));
+        dead.kill();
+        runUntil(() -> heir() != null && heir() != dead);
+        BoxMachine stale = heir();
+        runUntil(() -> stale.agent().box().roster().epoch() == ledger.roster().epoch());
+        stale.uplink().delayRequests("get roster", FOR_GOOD, seconds(30));
+        stale.uplink().delayRequests("put roster", FOR_GOOD, seconds(30));
+
+        BoxMachine newcomer = yard.addBox("dc", 1);
+        elders.forEach(box -> yard.operator().drain(box.name()));
+        assertThat(runUntil(() -> owner() == newcomer))
+                .as("before the stale read")
+                .isLessThan(8);
+        runFor(20);
+
+        assertThat(count(Event.CLAIM_BLOCKED)).isPositive();
+        assertThat(owner()).isSameAs(newcomer);
+        assertThat(shop().generation()).isEqualTo(2);
+    }
+
+    @Test
+    @DisplayName("RESUME_AFTER_READ")
+    void aGenerationWhoseReleaseWasSentIsNeverServedAgain() {
+        open(2, 0);
+        BoxMachine box = owner();
+        box.uplink().delayRequests("put apps/", seconds(25), seconds(25));
+        yard.operator().drain(box.name());
+        runUntil(() -> !serves(box));
+
+        complete(yard.operator().undrain(box.name()));
+        yard.operator().drain(allBut(box).getFirst().name()); // Now it is the heir again, and its release seems lost.
+        runFor(20);
+        assertThat(heir()).isSameAs(box);
+        assertThat(shop().generation()).isEqualTo(1);
+        assertThat(serves(box)).isFalse();
+
+        runUntil(() -> serves(box));
+        assertThat(shop().generation()).isEqualTo(2);
+    }
+
+    @Test
+    @DisplayName("TAG_FROM_LIST")
+    void aCommitThatLandsBetweenAnHeirsReadAndItsClaimIsKept() {
+        open(4, 1);
+        BoxMachine dead = owner();
+        dead.uplink().delayRequests("put apps/", seconds(13), FOR_GOOD);
+        allBut(dead).forEach(box -> box.uplink().delayReplies("get apps/", seconds(8), seconds(12)));
+        var _ = send(true);
+        runFor(0.6);
+
+        dead.powerOff();
+        runUntilShopLeaves(dead);
+
+        assertThat(count(Event.CLAIM_LOST)).isEqualTo(1);
+        assertThat(shopsCount()).isPositive();
+    }
+
+    @Test
+    @DisplayName("NAME_SUCCESSOR")
+    void aHandoverToABoxThatNeverHearsOfItEndsWithAnother() {
+        open(5, 0);
+        BoxMachine giver = owner();
+        yard.operator().drain(giver.name());
+        runUntil(() -> heir() != giver);
+        BoxMachine successor = heir();
+
+        successor.powerOff();
+        runUntil(() -> owner() != giver);
+        assertThat(owner()).isNull();
+
+        runUntilShopLeaves(giver);
+        assertThat(owner()).isNotSameAs(successor);
+        assertThat(shop().generation()).isEqualTo(2);
+    }
+
+    @Test
+    @DisplayName("HEIR_TRUSTS_CACHE")
+    void anHeirThatFindsALiveOwnerKeepsLookingWithoutAHint() {
+        open(3, 0);
+        BoxMachine giver = owner();
+        giver.uplink().delayRequests("put apps/", seconds(6), FOR_GOOD);
+
+        yard.operator().drain(giver.name());
+
+        assertThat(runUntilShopLeaves(giver)).isBetween(6.0, 12.0);
+        assertThat(count(Event.CLAIM_BLOCKED)).isPositive();
+    }
+
+    @Test
+    @DisplayName("FORGET_CLAIM")
+    void aClaimThatLandsAfterItsBoxStoppedBeingTheHeirIsHandedOn() {
+        open(4, 0);
+        BoxMachine dead = owner();
+        allBut(dead).forEach(box -> box.uplink().delayRequests("put apps/", seconds(9), seconds(6)));
+        dead.kill();
+        runUntil(() -> heir() != null && heir() != dead);
+        BoxMachine claimant = heir();
+        runFor(1.5);
+
+        yard.operator().drain(claimant.name());
+        runUntil(() -> heir() != claimant);
+        allBut(claimant).forEach(box -> box.uplink().delayRequests("get apps/", seconds(9), seconds(9)));
+        runUntil(() -> owner() == claimant);
+
+        runUntilShopLeaves(claimant);
+        assertThat(shop().generation()).isEqualTo(3);
+    }
+
+    @Test
+    @DisplayName("BLIND_COMMIT")
+    void aCommitThatLandsAfterTheNextClaimIsRefused() {
+        open(4, 1);
+        BoxMachine dead = owner();
+        dead.uplink().delayRequests("put apps/", seconds(20), FOR_GOOD);
+        var _ = send(true);
+        runFor(0.6);
+
+        dead.powerOff();
+        runFor(30);
+
+        assertThat(owner()).isNotSameAs(dead);
+        assertThat(shopsCount()).isZero();
+    }
+}
