@@ -210,11 +210,11 @@ final class Incarnation {
             return why;
         }
         boolean stuck = holdings != null
-                && holdings.isStuck()
+                && (holdings.isStuck() || follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0)
                 && lease.isRunning()
                 && context.elapsed(runningSince.orLater(heart.grace().lastOutage()), Timings.LONGEST_LEASE.dividedBy(2))
                 && !context.climate().throttling(context.now());
-        return stuck ? "its beats get through, and its claims do not" : agent.complaint();
+        return stuck ? "its beats get through, and its claims or reads do not" : agent.complaint();
     }
 
     private final class Wiring implements Heart.Body, Lease.Holder, Holdings.Host, Audience.Speaker, Vouching.Host {

@@ -16,7 +16,8 @@ public final class Grace {
     /** A beat speaks for this long before it was sent, and so not for a pause of our own. */
     private static final Duration REACH = Duration.ofMillis(1100);
 
-    private static final double WORTH_OF_LABOURED_TIME = 0.3;
+    private static final double WORTH_OF_THROTTLED_TIME = 0.3;
+    private static final double WORTH_OF_SLOW_TIME = 0.45;
     private static final int SPELLS_KEPT = 128;
 
     private record Spell(LocalTick from, LocalTick to, double worth) {}
@@ -30,7 +31,7 @@ public final class Grace {
         if (took.compareTo(LABOURED) > 0) {
             lastOutage = now;
         } else {
-            double worth = throttled || took.compareTo(PROMPT) > 0 ? WORTH_OF_LABOURED_TIME : 1;
+            double worth = throttled ? WORTH_OF_THROTTLED_TIME : took.compareTo(PROMPT) > 0 ? WORTH_OF_SLOW_TIME : 1;
             spells.addFirst(new Spell(lastLanded.orLater(firstSent.minus(REACH)), now, worth));
             if (spells.size() > SPELLS_KEPT) {
                 spells.removeLast();

@@ -32,6 +32,7 @@ public final class Duty {
     /** So few can all stand for election at once, and need not wait. */
     private static final int SMALL_FLEET = 50;
 
+    private static final Duration PULSE_LATE = Timings.PULSE.plusSeconds(2);
     private static final Duration EMPTY_ROSTER_SILENT = Duration.ofSeconds(2);
 
     private final Scope scope;
@@ -40,6 +41,7 @@ public final class Duty {
     private final String box;
     private final String incarnation;
     private final Heart heart;
+    private final Glance glance;
     private final Withdrawals withdrawals;
     private final BooleanSupplier edgesExist;
     private @Nullable Shift shift;
@@ -62,6 +64,7 @@ public final class Duty {
         this.incarnation = incarnation;
         this.heart = heart;
         this.edgesExist = edgesExist;
+        glance = new Glance(context);
         withdrawals = new Withdrawals(context);
     }
 
@@ -87,6 +90,11 @@ public final class Duty {
             work(follower.isKeptHere() ? 0 : Wardens.COUNT);
         } else {
             rest();
+            // After an outage a pulse proves little: it may have been sent before, by a warden that has since died.
+            if (follower.age().compareTo(PULSE_LATE) > 0
+                    || !context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE)) {
+                glance.takeUnlessRecent(roster.members().size());
+            }
             volunteerIfSilent(roster);
         }
     }
@@ -103,7 +111,7 @@ public final class Duty {
             context.report(
                     Event.WARDEN_ON_DUTY,
                     rank >= 0 ? "on warden duty, at rank " + atRank : "on warden duty, since the wardens are silent");
-            shift = new Shift(context, follower, box, heart.grace(), withdrawals, edgesExist);
+            shift = new Shift(context, follower, box, heart.grace(), glance, withdrawals, edgesExist);
             heart.onDuty(true);
         }
         shift.rank(atRank);

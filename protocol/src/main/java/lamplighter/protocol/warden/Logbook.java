@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.calls.Reading;
@@ -16,6 +18,7 @@ import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.membership.Silence;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a watch from one warden to the next. Otherwise wardens that die just before a seal cost a second whole lease,
@@ -45,57 +48,55 @@ final class Logbook {
 
     private final Context context;
     private final Watch watch;
-    private LocalTick writtenAt;
-    private boolean writing;
+    private LocalTick comparedAt = LocalTick.LONG_AGO;
+    private boolean busy;
 
     Logbook(Context context, Watch watch) {
         this.context = context;
         this.watch = watch;
-        writtenAt = context.now();
     }
 
-    /** To be called after the first sweep. */
-    void inherit() {
-        Reading.object(context, KEY, found -> {
-            if (found != null) {
-                LocalTick now = context.now();
-                Json.decode(found.body(), Page.class)
-                        .ifPresent(page -> page.entries().forEach(entry -> credit(entry, now)));
-            }
-        });
-    }
-
-    /** To be called after each sweep of the leading warden. */
-    void keep() {
-        if (writing || !context.elapsed(writtenAt, Timings.PULSE)) {
+    /** After each sweep. Takes over the logbook's longer watches, and writes down those that it lacks. */
+    void compare() {
+        boolean first = comparedAt.equals(LocalTick.LONG_AGO);
+        if (busy || !context.elapsed(comparedAt, Timings.PULSE)) {
             return;
         }
-        writtenAt = context.now();
+        comparedAt = context.now();
+        if (first || !entries().isEmpty()) {
+            busy = true;
+            Reading.object(context, KEY, this::compareWith);
+        }
+    }
+
+    private void compareWith(GetResult.@Nullable Found found) {
+        LocalTick now = context.now();
+        var logged = new HashMap<String, Long>();
+        Page page = found == null ? null : Json.decode(found.body(), Page.class).orElse(null);
+        for (Entry entry : page == null ? List.<Entry>of() : page.entries()) {
+            logged.put(entry.tag(), entry.stoodMillis());
+            watch.of(entry.box()).wasSeen(new ETag(entry.tag()), now.minus(Duration.ofMillis(entry.stoodMillis())));
+        }
+        List<Entry> entries = entries();
+        long worthAWrite = Timings.PULSE.toMillis() / 2;
+        busy = entries.stream()
+                .anyMatch(entry -> entry.stoodMillis() > logged.getOrDefault(entry.tag(), 0L) + worthAWrite);
+        if (busy) {
+            byte[] body = Json.encode(new Page(context.uniqueId(), entries));
+            Pursuit.start(context, new Write(KEY, found == null ? null : found.tag(), body), _ -> busy = false);
+        }
+    }
+
+    private List<Entry> entries() {
+        LocalTick now = context.now();
         var entries = new ArrayList<Entry>();
         for (Sighting sighting : watch.sightings()) {
             Silence silence = sighting.silence;
-            Duration stood = silence == null ? Duration.ZERO : writtenAt.since(silence.since());
+            Duration stood = silence == null ? Duration.ZERO : now.since(silence.since());
             if (silence != null && !Beat.signalsSeal(sighting.signal) && stood.compareTo(WORTH_NOTING) > 0) {
                 entries.add(new Entry(sighting.box, silence.tag().value(), stood.toMillis()));
             }
         }
-        if (!entries.isEmpty()) {
-            writing = true;
-            byte[] body = Json.encode(new Page(context.uniqueId(), entries));
-            Reading.object(
-                    context,
-                    KEY,
-                    found -> Pursuit.start(
-                            context, new Write(KEY, found == null ? null : found.tag(), body), _ -> writing = false));
-        }
-    }
-
-    private void credit(Entry entry, LocalTick now) {
-        Sighting sighting = watch.of(entry.box());
-        Silence own = sighting.silence;
-        if (own != null && own.tag().equals(new ETag(entry.tag()))) {
-            LocalTick since = now.minus(Duration.ofMillis(entry.stoodMillis()));
-            sighting.silence = own.watchedSince(since);
-        }
+        return entries;
     }
 }

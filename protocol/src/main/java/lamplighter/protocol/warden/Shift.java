@@ -24,6 +24,7 @@ final class Shift {
     private final Watch watch;
     private final Sealer sealer;
     private final Registrar registrar;
+    private final Glance glance;
     private final Logbook logbook;
     private int rank;
     private boolean swept;
@@ -35,11 +36,13 @@ final class Shift {
             RosterFollower follower,
             String self,
             Grace grace,
+            Glance glance,
             Withdrawals withdrawals,
             BooleanSupplier edgesExist) {
         scope = new Scope(outer);
         context = scope.context();
         this.follower = follower;
+        this.glance = glance;
         watch = new Watch(context, follower, this::reviewSoon);
         sealer = new Sealer(context, watch, grace, withdrawals, self);
         registrar = new Registrar(scope, follower, watch, edgesExist, this::reviewSoon);
@@ -76,11 +79,11 @@ final class Shift {
         follower.poll();
         watch.sweep(() -> {
             if (!swept) {
-                logbook.inherit();
+                glance.tell(watch);
             }
+            logbook.compare();
             swept = true;
             if (leads()) {
-                logbook.keep();
                 Collector.collect(context, watch);
             }
             context.at(began.plus(leads() ? LEADERS_SWEEP : BACKUPS_SWEEP), this::sweep);

@@ -56,6 +56,13 @@ final class Sighting {
         signals(newSignal, now);
     }
 
+    /** Someone saw this version earlier than we did. */
+    void wasSeen(ETag tag, LocalTick then) {
+        if (silence != null && silence.tag().equals(tag)) {
+            silence = silence.watchedSince(then);
+        }
+    }
+
     void sawNothing(LocalTick now) {
         silence = null;
         signals(ABSENT, now);

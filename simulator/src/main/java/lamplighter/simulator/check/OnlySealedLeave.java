@@ -18,6 +18,9 @@ final class OnlySealedLeave extends Checker {
     private final Set<String> left = new HashSet<>();
     private final Set<String> beatless = new HashSet<>();
 
+    /** Dropped by a damaged bucket, which may have no trace of them. One that never knew it was in may join anew. */
+    private final Set<String> forgotten = new HashSet<>();
+
     OnlySealedLeave(Yard yard, Ledger ledger) {
         super(yard, ledger);
     }
@@ -38,7 +41,10 @@ final class OnlySealedLeave extends Checker {
             }
         }
         for (Member member : after.members()) {
-            if (member.admitted() > before.epoch() && left.contains(member.incarnation()) && !ledger.isDamaged()) {
+            if (member.admitted() > before.epoch()
+                    && left.remove(member.incarnation())
+                    && !ledger.isDamaged()
+                    && !forgotten.contains(member.incarnation())) {
                 throw broken("%s/%s is back in the roster".formatted(member.box(), member.incarnation()));
             }
         }
@@ -55,6 +61,9 @@ final class OnlySealedLeave extends Checker {
     private void leaves(Member member, boolean afresh) {
         Life life = ledger.life(member.incarnation());
         left.add(member.incarnation());
+        if (ledger.isDamaged()) {
+            forgotten.add(member.incarnation());
+        }
         if (!ledger.isDamaged() && life != null && !life.isSealed() && !beatless.contains(member.incarnation())) {
             throw broken(life + " left the roster unsealed");
         }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.Router;
 import lamplighter.protocol.time.Scheduler;
@@ -19,6 +20,8 @@ final class Passage {
     private static final Duration PATIENCE = Duration.ofSeconds(25);
     private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
+    private static final Duration REPLY_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration REPLY_LOOK = Duration.ofMillis(50);
     private static final int CONNECTION_TRIES = 3;
 
     private final EdgeMachine edge;
@@ -113,16 +116,31 @@ final class Passage {
     private void knock(Agent agent, Decision.Forward route, Pipe back) {
         Gate gate = agent.box().gate();
         switch (agent.process().inspect(() -> gate.admit(route.slot(), route.generation(), route.catalog()))) {
-            case Gate.Refused(Refusal refusal) -> back.send(process, () -> routeAgain(route, refusal, true));
+            case Gate.Refused(Refusal refusal) -> {
+                edge.world.counters().add(refusal);
+                back.send(process, () -> routeAgain(route, refusal, true));
+            }
             case Gate.Admitted(var tenure) -> {
                 edge.yard.observer().admitted(agent, route);
                 agent.apps().serve(tenure, route.app(), write, success -> {
-                    Answer answer = success && agent.process().inspect(() -> gate.mayReply(tenure))
-                            ? new Answer.Served(route)
-                            : new Answer.Failed("the app could not commit, or its lease ended");
-                    back.send(process, () -> end(answer));
+                    if (success) {
+                        reply(agent, tenure, route, back, REPLY_PATIENCE);
+                    } else {
+                        back.send(process, () -> end(new Answer.Failed("the app could not commit")));
+                    }
                 });
             }
+        }
+    }
+
+    /** On the box, which holds a reply through a lapse. */
+    private void reply(Agent agent, Tenure tenure, Decision.Forward route, Pipe back, Duration patience) {
+        if (agent.process().inspect(() -> agent.box().gate().mayReply(tenure))) {
+            back.send(process, () -> end(new Answer.Served(route)));
+        } else if (patience.isPositive()) {
+            agent.process().after(REPLY_LOOK, () -> reply(agent, tenure, route, back, patience.minus(REPLY_LOOK)));
+        } else {
+            back.send(process, () -> end(new Answer.Failed("the box's lease lapsed")));
         }
     }
 

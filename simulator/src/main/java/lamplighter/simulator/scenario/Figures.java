@@ -63,7 +63,7 @@ final class Figures implements History {
         long took = yard.world().now() - sentAt;
         switch (answer) {
             case Answer.Refused(var refusal) -> failures.merge(refusal.text(), 1L, Long::sum);
-            case Answer.Failed _ -> failures.merge("502", 1L, Long::sum);
+            case Answer.Failed _ -> failures.merge(write ? "502 on a write" : "502 on a read", 1L, Long::sum);
             case Answer.Served _ -> {
                 if (!write && took > WAITED) {
                     readWaits.add(took);

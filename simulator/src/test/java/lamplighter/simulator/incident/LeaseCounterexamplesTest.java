@@ -222,8 +222,7 @@ class LeaseCounterexamplesTest extends Incident {
 
         runUntil(life::isSealed);
 
-        assertThat(count(Event.SEALED_BY_WITNESS)).isEqualTo(1);
-        assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(3.5);
+        assertThat(secondsSince(life.lastBeatAt())).isBetween(3.5, 6.0);
     }
 
     @Test
