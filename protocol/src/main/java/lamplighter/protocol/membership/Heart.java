@@ -218,7 +218,8 @@ public final class Heart {
 
     private void landed(long landed, ETag newTag) {
         LocalTick now = context.now();
-        grace.beatLanded(requireNonNull(roundBegan), now, throttled);
+        grace.beatLanded(
+                requireNonNull(roundBegan), now, throttled || context.climate().throttling(now));
         step.cancel();
         tag = newTag;
         lastOfFirstRound = Math.min(lastOfFirstRound, sequence);

@@ -16,6 +16,7 @@ import lamplighter.simulator.fault.BoxFault;
 import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.EdgeFault;
 import lamplighter.simulator.fault.OperatorAct;
+import lamplighter.simulator.fault.Plot;
 import lamplighter.simulator.fault.StoreFault;
 import lamplighter.simulator.fault.Storm;
 import lamplighter.simulator.fleet.Command;
@@ -34,6 +35,7 @@ public final class Campaign {
                     StoreFault.values(),
                     OperatorAct.values(),
                     Damage.values(),
+                    Plot.values(),
                     Storm.Catch.values(),
                     Mishap.values(),
                     Oddity.values(),

@@ -99,7 +99,7 @@ public enum BoxFault implements Fault {
                 box.isolate(storm.spell(2, 60));
                 box.uplink().cut(storm.spell(2, 60));
             }
-            case SLOW_LINKS -> storm.box().slowLinks(storm.named(dice.seconds(0.1, 5)), storm.spell(2, 60));
+            case SLOW_LINKS -> storm.slowLinks(storm.box());
         }
     }
 

@@ -34,7 +34,7 @@ public enum EdgeFault implements Fault {
             case EDGE_SUSPEND -> edge.suspend(storm.spell(0.5, 60));
             case EDGE_CUT_BUCKET -> edge.uplink().cut(storm.spell(1, 120));
             case EDGE_CUT_BOXES -> edge.isolate(storm.spell(0.5, 120));
-            case EDGE_SLOW_LINKS -> edge.slowLinks(storm.named(storm.dice.seconds(0.1, 5)), storm.spell(2, 60));
+            case EDGE_SLOW_LINKS -> storm.slowLinks(edge);
         }
     }
 

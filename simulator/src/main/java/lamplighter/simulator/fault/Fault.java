@@ -4,9 +4,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** One kind of trouble. It picks its own victim, length and strength. */
-public sealed interface Fault permits BoxFault, EdgeFault, StoreFault, OperatorAct, Damage {
+public sealed interface Fault permits BoxFault, EdgeFault, StoreFault, OperatorAct, Damage, Plot {
     List<Fault> ALL = Stream.<Fault[]>of(
-                    BoxFault.values(), EdgeFault.values(), StoreFault.values(), OperatorAct.values(), Damage.values())
+                    BoxFault.values(),
+                    EdgeFault.values(),
+                    StoreFault.values(),
+                    OperatorAct.values(),
+                    Damage.values(),
+                    Plot.values())
             .flatMap(Stream::of)
             .toList();
 

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.Spans;
 import lamplighter.simulator.check.Ledger;
@@ -135,8 +134,11 @@ public final class Storm {
         return liveBoxes().stream().filter(box -> box.pool().equals(pool)).toList();
     }
 
-    Roster roster() {
-        return ledger.roster();
+    /** Slows what the machine says, what it hears, or both. */
+    void slowLinks(Machine machine) {
+        Duration extra = named(dice.seconds(0.1, 5));
+        int ways = dice.nextInt(3);
+        machine.slowLinks(ways == 0 ? Duration.ZERO : extra, ways == 1 ? Duration.ZERO : extra, spell(2, 60));
     }
 
     <T> T named(T target) {
@@ -146,8 +148,11 @@ public final class Storm {
 
     /** Does something to the machine in the middle of a task, some way into its work. */
     void trap(Machine machine, Consumer<Machine> sprung) {
-        String point = dice.oneOf(POINTS);
-        int[] skips = {dice.nextInt(dice.nextBoolean() ? 3 : 30)};
+        trap(machine, dice.oneOf(POINTS), dice.nextInt(dice.nextBoolean() ? 3 : 30), sprung);
+    }
+
+    void trap(Machine machine, String point, int skip, Consumer<Machine> sprung) {
+        int[] skips = {skip};
         trapped.add(machine);
         machine.process().trap(at -> at.startsWith(point) && skips[0]-- == 0, () -> {
             world.counters().add(Catch.CAUGHT_IN_MID_TASK);

@@ -24,7 +24,8 @@ public abstract class Machine {
     private long pausedUntil;
     private long clockStoodUntil = -1;
     private long isolatedUntil;
-    private long linkDelay;
+    private long outwardDelay;
+    private long inwardDelay;
 
     Machine(Yard yard, String name, String pool) {
         this.yard = yard;
@@ -98,9 +99,13 @@ public abstract class Machine {
         isolatedUntil = Math.max(isolatedUntil, world.now() + length.toNanos());
     }
 
-    public void slowLinks(Duration extra, Duration length) {
-        linkDelay += extra.toNanos();
-        world.timeline().after(length, () -> linkDelay -= extra.toNanos());
+    public void slowLinks(Duration outward, Duration inward, Duration length) {
+        outwardDelay += outward.toNanos();
+        inwardDelay += inward.toNanos();
+        world.timeline().after(length, () -> {
+            outwardDelay -= outward.toNanos();
+            inwardDelay -= inward.toNanos();
+        });
     }
 
     public boolean isPowered() {
@@ -129,8 +134,8 @@ public abstract class Machine {
         return isolatedUntil;
     }
 
-    long linkDelay() {
-        return linkDelay;
+    long delayTo(Machine other) {
+        return outwardDelay + other.inwardDelay;
     }
 
     VirtualProcess spawn(String processName) {

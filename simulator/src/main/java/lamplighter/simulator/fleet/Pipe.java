@@ -35,7 +35,7 @@ final class Pipe {
 
     private long nextArrival() {
         long departure = Math.max(from.world.now(), Math.max(from.isolatedUntil(), to.isolatedUntil()));
-        lastArrival = Math.max(lastArrival, departure + distance + from.linkDelay() + to.linkDelay());
+        lastArrival = Math.max(lastArrival, departure + distance + from.delayTo(to));
         return lastArrival;
     }
 }

@@ -20,7 +20,7 @@ class LeaseCounterexamplesTest extends Incident {
         BoxMachine box = owner();
         box.uplink().cut(FOR_GOOD);
         edge().process().trap(("send " + box.name())::equals, () -> {
-            box.slowLinks(seconds(2.5), seconds(0.001));
+            box.slowLinks(seconds(0), seconds(2.5), seconds(0.001));
             yard.world().timeline().after(seconds(0.001), () -> box.isolate(FOR_GOOD));
         });
 
