@@ -21,12 +21,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import lamplighter.e2e.tools.Tools;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The edge as a process, in front of real boxes. */
 class EdgeIT {
+    private static final String ENDLESS_APP = Tools.CHECKOUT
+            .resolve("cli/src/test/resources/lamplighter/e2e/endless_app.py")
+            .toString();
     private static final String TOKEN = "secret";
 
     @TempDir
@@ -139,21 +144,7 @@ class EdgeIT {
     /** With no bucket, every request is held. A gigabyte is offered to an edge that has 64 MiB. */
     @Test
     void aFloodOfHeldUploadsIsShedWithinAMemoryCap() throws Exception {
-        String listen = Launcher.freeAddress();
-        String admin = Launcher.freeAddress();
-        Path log = dir.resolve("edge.log");
-        var launcher = new Launcher(
-                dir,
-                Map.of(
-                        "LAMPLIGHTER_JAVA_OPTS",
-                        "-Xms64m -Xmx64m",
-                        "LAMPLIGHTER_BUCKET",
-                        Cluster.BUCKET,
-                        "LAMPLIGHTER_ENDPOINT",
-                        "http://" + Launcher.freeAddress()));
-        Process process = launcher.start(
-                log, "edge", "--name=e", "--pool=p", "--listen=" + listen, "--admin=" + admin, "--hold-timeout=10m");
-        var edge = new Daemon("edge", process, listen, admin, log);
+        Daemon edge = cappedEdge("http://" + Launcher.freeAddress());
         List<SocketChannel> clients = new ArrayList<>();
         try {
             edge.awaitListening();
@@ -162,7 +153,8 @@ class EdgeIT {
             List<String> framings =
                     List.of("Content-Length: 1000000\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nf4240\r\n");
             for (int i = 0; i < 1000; i++) {
-                clients.add(offer(listen, (head + framings.get(i % 2) + "b".repeat(1_000_000)).getBytes(US_ASCII)));
+                clients.add(
+                        offer(edge.listen(), (head + framings.get(i % 2) + "b".repeat(1_000_000)).getBytes(US_ASCII)));
             }
             await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 128);
             assertThat(metric(edge, "lamplighter_edge_refusals_total{reason=\"overloaded\"}"))
@@ -175,6 +167,64 @@ class EdgeIT {
         } finally {
             edge.powerOff();
         }
+    }
+
+    @Test
+    void clientsThatNeverReadStayWithinAMemoryCap() throws Exception {
+        List<SocketChannel> clients = new ArrayList<>();
+        try (var cluster = Cluster.start(dir)) {
+            cluster.box("a", "--app-command", ENDLESS_APP);
+            cluster.ok("hosts", "add", "shop.example");
+            Daemon edge = cappedEdge(cluster.endpoint());
+            try {
+                edge.served("shop.example");
+                byte[] request = "GET /endless HTTP/1.1\r\nHost: shop.example\r\n\r\n".getBytes(US_ASCII);
+                for (int i = 0; i < 250; i++) {
+                    clients.add(offer(edge.listen(), request));
+                }
+                for (SocketChannel client : clients) {
+                    client.configureBlocking(true);
+                    assertThat(client.socket().getInputStream().readNBytes(200_000))
+                            .hasSize(200_000);
+                }
+                awaitQuiet(edge);
+                assertThat(edge.request("GET", "shop.example", "/").statusCode())
+                        .isEqualTo(200);
+                assertThat(edge.log()).doesNotContain("OutOf");
+            } finally {
+                edge.powerOff();
+                for (SocketChannel client : clients) {
+                    client.close();
+                }
+            }
+        }
+    }
+
+    /** The edge goes quiet once every buffer on the way to the clients is full. */
+    private static void awaitQuiet(Daemon edge) {
+        var before = new AtomicLong();
+        await().atMost(Cluster.PATIENCE).pollInterval(Duration.ofSeconds(1)).until(() -> {
+            long used = edge.process().info().totalCpuDuration().orElseThrow().toMillis();
+            return used - before.getAndSet(used) < 100;
+        });
+    }
+
+    private Daemon cappedEdge(String endpoint) {
+        String listen = Launcher.freeAddress();
+        String admin = Launcher.freeAddress();
+        Path log = dir.resolve("edge.log");
+        var launcher = new Launcher(
+                dir,
+                Map.of(
+                        "LAMPLIGHTER_JAVA_OPTS",
+                        "-Xms64m -Xmx64m",
+                        "LAMPLIGHTER_BUCKET",
+                        Cluster.BUCKET,
+                        "LAMPLIGHTER_ENDPOINT",
+                        endpoint));
+        Process process = launcher.start(
+                log, "edge", "--name=e", "--pool=p", "--listen=" + listen, "--admin=" + admin, "--hold-timeout=10m");
+        return new Daemon("edge", process, listen, admin, log);
     }
 
     /** Writes as much as the connection takes without waiting. */
