@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import lamplighter.transport.http.Envelope;
@@ -105,6 +106,17 @@ class RelayTest {
             }
         }
         assertThat(client.chunk()).isEmpty();
+    }
+
+    @Test
+    void trailersPassExceptOurOwn() throws IOException {
+        client.send(GET);
+        try (var app = chain.accept()) {
+            app.read();
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n0\nLamplighter-Refused: x\nX-Sum: 1\n\n");
+            client.head();
+            assertThat(List.of(client.line(), client.line(), client.line())).containsExactly("0", "X-Sum: 1", "");
+        }
     }
 
     @Test

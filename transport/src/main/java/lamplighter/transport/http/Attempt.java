@@ -72,7 +72,6 @@ final class Attempt {
         state = State.SENT;
         outbound = connection;
         connection.lendTo(this, exchange.request().method().equals(HttpMethod.HEAD));
-        connection.write(exchange.request());
         upload.sendTo(connection);
         exchange.sent();
     }

@@ -31,7 +31,6 @@ public final class Exchange {
     private final Upload upload;
     private final Reply reply;
     private final boolean upgrade;
-    private final boolean smallBody;
     private final @Nullable Envelope envelope;
     private boolean owesContinue;
     private Observer observer = Observer.NONE;
@@ -43,10 +42,8 @@ public final class Exchange {
         this.inbound = inbound;
         this.loop = loop;
         this.request = request;
-        long statedBytes = HttpUtil.getContentLength(request, 0L);
-        upload = new Upload(statedBytes);
+        upload = new Upload(request);
         reply = new Reply(this, inbound, request);
-        smallBody = !HttpUtil.isTransferEncodingChunked(request) && statedBytes <= Upload.KEPT_BYTES;
         owesContinue = HttpUtil.is100ContinueExpected(request);
         upgrade = Headers.upgradesToWebSocket(request.headers())
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
@@ -96,7 +93,7 @@ public final class Exchange {
             throw new IllegalStateException("a request that may have reached an app is never sent again");
         }
         // A body too large to keep waits for the box's 100, which says that it will not be refused.
-        if (upstream.isBox() && (owesContinue || !smallBody)) {
+        if (upstream.isBox() && (owesContinue || !upload.isSmall())) {
             request.headers().set(EXPECT, HttpHeaderValues.CONTINUE);
         }
         progressed();
@@ -138,6 +135,7 @@ public final class Exchange {
         reply.dropHeld();
         if (reply.hasBegun()) {
             response.release();
+            reply.flush();
             end();
             inbound.cutOff();
         } else {
@@ -264,7 +262,7 @@ public final class Exchange {
 
     /** Whether the connection will reach the next request soon, if this one is answered now. */
     boolean requestCanFinish() {
-        return upload.hasEnded() || (smallBody && !owesContinue);
+        return upload.hasEnded() || (upload.isSmall() && !owesContinue);
     }
 
     void replied(boolean keepAlive) {

@@ -3,6 +3,8 @@ package lamplighter.transport.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -12,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt}. */
 final class Outbound extends ChannelInboundHandlerAdapter {
+    /** A box has checked each header of a reply already. */
+    private static final HttpHeadersFactory UNCHECKED =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
     private final Channel channel;
     private final Pool pool;
     private final Upstream upstream;
@@ -24,12 +30,14 @@ final class Outbound extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.upstream = upstream;
         this.pool = pool;
-        var decoder = new HttpResponseDecoder(limits.decoding()) {
-            @Override
-            protected boolean isContentAlwaysEmpty(HttpMessage reply) {
-                return expectsNoBody || super.isContentAlwaysEmpty(reply);
-            }
-        };
+        var decoder =
+                new HttpResponseDecoder(
+                        upstream.isBox() ? limits.decoding().setHeadersFactory(UNCHECKED) : limits.decoding()) {
+                    @Override
+                    protected boolean isContentAlwaysEmpty(HttpMessage reply) {
+                        return expectsNoBody || super.isContentAlwaysEmpty(reply);
+                    }
+                };
         channel.pipeline().addLast(new HttpRequestEncoder(), decoder, this);
     }
 

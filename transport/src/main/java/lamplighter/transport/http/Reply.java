@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpHeaderValues.CLOSE;
 import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -30,6 +31,7 @@ final class Reply {
     private final boolean headRequest;
     private boolean keepAlive;
     private @Nullable ArrayDeque<Object> held;
+    private @Nullable HttpResponse unwrittenHead;
     private boolean begun;
     private boolean tunnel;
 
@@ -89,11 +91,33 @@ final class Reply {
         }
         boolean last = piece instanceof LastHttpContent;
         if (!(last && tunnel)) {
-            inbound.write(piece);
+            write(piece);
         }
         if (last) {
             flush();
             exchange.replied(keepAlive);
+        }
+    }
+
+    /** A head waits for the next piece or flush, since a short reply in one piece is the cheaper write. */
+    private void write(Object piece) {
+        HttpResponse head = unwrittenHead;
+        if (head != null && piece instanceof LastHttpContent last) {
+            unwrittenHead = null;
+            inbound.write(new DefaultFullHttpResponse(
+                    head.protocolVersion(), head.status(), last.content(), head.headers(), last.trailingHeaders()));
+        } else if (piece instanceof HttpResponse first && !(piece instanceof LastHttpContent)) {
+            unwrittenHead = first;
+        } else {
+            writeHead();
+            inbound.write(piece);
+        }
+    }
+
+    private void writeHead() {
+        if (unwrittenHead != null) {
+            inbound.write(unwrittenHead);
+            unwrittenHead = null;
         }
     }
 
@@ -139,6 +163,7 @@ final class Reply {
     }
 
     void flush() {
+        writeHead();
         inbound.flush();
     }
 

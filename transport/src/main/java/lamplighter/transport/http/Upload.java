@@ -2,7 +2,11 @@ package lamplighter.transport.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
 
@@ -11,18 +15,25 @@ import org.jspecify.annotations.Nullable;
  * kept, so that a refused request can go elsewhere whole. Reading stops once the copy is over {@link #KEPT_BYTES}.
  */
 final class Upload {
-    static final int KEPT_BYTES = 32 * 1024;
+    private static final int KEPT_BYTES = 32 * 1024;
 
+    private final HttpRequest head;
     private final int keptBytes;
+    private final boolean small;
     private @Nullable ByteBuf kept;
     private @Nullable Outbound sink;
     private boolean committed;
     private boolean ended;
     private long receivedBytes;
 
-    /** A body that is known not to fit is read no further than it takes to see that it has begun. */
-    Upload(long statedBytes) {
+    Upload(HttpRequest head) {
+        this.head = head;
+        long statedBytes = HttpUtil.getContentLength(head, 0L);
+        boolean chunked = HttpUtil.isTransferEncodingChunked(head);
+        // A body that is known not to fit is read no further than it takes to see that it has begun.
         keptBytes = statedBytes > KEPT_BYTES ? 0 : KEPT_BYTES;
+        small = !chunked && statedBytes <= KEPT_BYTES;
+        ended = !chunked && statedBytes == 0;
     }
 
     /** Takes ownership of the bytes. */
@@ -44,14 +55,24 @@ final class Upload {
         }
     }
 
-    /** Sends the body from its first byte. */
+    /** Sends the head, and the body from its first byte. A whole request in one piece is the cheaper write. */
     void sendTo(Outbound outbound) {
         sink = outbound;
+        if (ended) {
+            ByteBuf body = kept == null ? Unpooled.EMPTY_BUFFER : kept.copy();
+            outbound.write(new DefaultFullHttpRequest(
+                    head.protocolVersion(),
+                    head.method(),
+                    head.uri(),
+                    body,
+                    head.headers(),
+                    EmptyHttpHeaders.INSTANCE,
+                    false));
+            return;
+        }
+        outbound.write(head);
         if (kept != null) {
             outbound.write(new DefaultHttpContent(kept.copy()));
-        }
-        if (ended) {
-            outbound.write(LastHttpContent.EMPTY_LAST_CONTENT);
         }
     }
 
@@ -66,6 +87,11 @@ final class Upload {
             kept.release();
             kept = null;
         }
+    }
+
+    /** Whether all of the body is sure to fit in the copy. */
+    boolean isSmall() {
+        return small;
     }
 
     boolean isCommitted() {
