@@ -4,7 +4,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.CONTINUE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -14,7 +13,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import io.netty.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +36,7 @@ final class Attempt {
     private final Loop loop;
     private final Upstream upstream;
     private State state = State.CONNECTING;
-    private @Nullable Future<Channel> dialing;
+
     private @Nullable Outbound outbound;
     private String refusal = "";
     private boolean reusable;
@@ -52,23 +50,10 @@ final class Attempt {
     }
 
     void start() {
-        Outbound pooled = loop.pool().take(upstream, System.nanoTime());
-        if (pooled != null) {
-            send(pooled);
-            return;
-        }
-        Future<Channel> dial = loop.dial(upstream);
-        dialing = dial;
-        dial.addListener(_ -> {
-            if (dial.isSuccess()) {
-                send(new Outbound(dial.getNow(), upstream, loop.pool(), loop.limits()));
-            } else {
-                fail(String.valueOf(dial.cause().getMessage()));
-            }
-        });
+        loop.lender().borrow(this);
     }
 
-    private void send(Outbound connection) {
+    void send(Outbound connection) {
         state = State.SENT;
         outbound = connection;
         connection.lendTo(this, exchange.request().method().equals(HttpMethod.HEAD));
@@ -204,11 +189,11 @@ final class Attempt {
         Outbound connection = outbound;
         outbound = null;
         if (connection != null && reusable && upload.hasEnded() && connection.isOpen()) {
-            connection.giveBack(System.nanoTime());
+            loop.lender().giveBack(connection);
         } else if (connection != null) {
             connection.close();
-        } else if (dialing != null) {
-            dialing.cancel(false);
+        } else {
+            loop.lender().forget(this);
         }
     }
 }

@@ -22,6 +22,7 @@ final class Loop {
     private final Handler handler;
     private final @Nullable MutualTls toBoxes;
     private final Pool pool;
+    private final Lender lender;
     private final Set<Inbound> inbounds = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final Future<?> sweeper;
@@ -33,6 +34,7 @@ final class Loop {
         this.handler = handler;
         this.toBoxes = toBoxes;
         this.pool = pool;
+        lender = new Lender(this, pool);
         sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -102,8 +104,12 @@ final class Loop {
         return draining;
     }
 
-    Pool pool() {
-        return pool;
+    Lender lender() {
+        return lender;
+    }
+
+    void execute(Runnable task) {
+        eventLoop.execute(task);
     }
 
     Limits limits() {
