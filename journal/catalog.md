@@ -1,0 +1,64 @@
+# The catalog: pages under one head
+
+## The problem
+
+The catalog says which app and slot each hostname belongs to. At a million hostnames it has to take an import in two
+minutes, take 50 single changes a second, show a change to every edge within about a second, and let a new edge load all
+of it in a few seconds. All of that shares a throttle of 3,000 requests a second with the beats, and one key takes only
+a few conditional writes a second. An import must also be all or nothing.
+
+## Options
+
+The first three were ruled out by arithmetic, not built.
+
+| layout | import of a million | one change | following it |
+|---|---|---|---|
+| An object per hostname | 1,000,000 writes: 333 s at the throttle | 1 write | 1,000 list pages for each poll |
+| One object | 1 write | Rewrites about 40 MB of text | Reads it again after each change |
+| 256 mutable pages | 256 writes, but not atomic; nor is a move between two pages | 1 write | A listing for each poll, then the pages |
+| **Immutable pages, and a head with a log** | 512 writes and 1 | 1 write for a batch, and about 0.6 of a page for each row | 1 conditional get for each poll |
+
+Each row is stored twice: in a page chosen by name, for edges and operators, and in one chosen by slot, so that `status`
+and a box's admin port can name a few slots' hostnames without reading the rest. The second copy turned out to be what lets
+`recover` lose nothing when a page is corrupt.
+
+## Measured
+
+Against our store at the reference profile, on loopback, with a million hostnames in 16,384 slots and no boxes. The machine
+had 32 AMD EPYC cores and was shared, at a load average of 30 to 90, so the times are pessimistic and noisy. Single runs
+unless a range is given. The follower and the churn ran the protocol classes in a small program, not in an edge.
+
+| | result |
+|---|---|
+| `hosts import` of a million | 32 s and 0.9 GB; about 7 s of it creates the slots. No request was throttled. |
+| The same again, changing nothing | 19 s |
+| `hosts export` | 5.5 s |
+| A follower's first load, in a cold JVM | 1.2 to 1.8 s (8 runs); the longest stall of its thread was 90 to 155 ms |
+| A follower's heap | 41 to 55 MB. The same rows as objects in a hash map took 145 MB. |
+| 50 changes a second for 30 to 40 s, to the commit | p50 0.6 s, p99 1.3 to 1.4 s (2 runs) |
+| The same, until a follower has it | p50 0.8 s, p99 1.6 s |
+| Bucket requests for that churn | 145 a second: 87 gets, 32 puts, 26 deletes |
+
+## What failed
+
+- **Folding a page as objects.** Parsing, sorting and compressing 4,000 rows for each fold filled the writer's thread.
+  Under the churn above, commits took 0.7 to 1.0 s at the median and 1.5 to 2.9 s at p99, and the thread stalled for up to
+  730 ms. Merging the page as text, at gzip's fastest level, brought the longest stall to about 80 ms.
+- **Binary search in a page.** A lookup of a random name took 3.4 to 8 µs. With a hash index over the same text it takes 1.0 to 1.3 µs.
+- **Unpaced pages.** Slot writes were paced but pages were not: under a budget of 200, a test counted 535 requests in a second.
+- **Reading doubtful bindings in order.** During a cold start `status` followed the heirs' claims slot by slot, never met a
+  dark one, and took 37 s. It now reads in random order, and looks at the beats again between rounds.
+
+## Slow writers and quick ones
+
+A change that folds many pages takes seconds, and would lose the head every time to a writer that commits several times a
+second. So a writer that loses a costly attempt, or two cheap ones, writes a reservation into the head, and the others wait
+until the head changes or the stated time is over. It is only a hint: the conditional write still decides. An import of 40,000
+into a million, beside 50 changes a second, finished in 21 s and held those changes up for at most 10 s (measured before the
+cheaper fold). A writer that dies holding a reservation costs the next one up to 60 s.
+
+## What is left
+
+- Tombstones are never collected, so the catalog grows with every hostname that it has ever held.
+- The last 512 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
+- The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.
