@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import lamplighter.protocol.catalog.AppName;
 import lamplighter.protocol.catalog.Hostname;
@@ -46,8 +47,26 @@ final class HostsFile {
         return problems;
     }
 
-    List<String> ignoredColumns() {
-        return layout.ignoredColumns();
+    /** What is allowed, but may not be what was meant. */
+    List<String> warnings() {
+        var warnings = new ArrayList<String>();
+        if (!layout.ignoredColumns().isEmpty()) {
+            warnings.add("ignoring the columns " + layout.ignoredColumns() + "; only hostname and app are read");
+        }
+        if (assignments.isEmpty()) {
+            warnings.add("it has no hostnames");
+        }
+        var spellings = new HashMap<String, String>();
+        for (Assignment assignment : assignments) {
+            String app = assignment.app();
+            String first = app == null ? null : spellings.putIfAbsent(app.toLowerCase(Locale.ROOT), app);
+            if (first != null && !first.equals(app)) {
+                warnings.add("line %d: %s and %s are two apps, since case matters in an app's name"
+                        .formatted(lineOf(assignment.hostname()), first, app));
+                break;
+            }
+        }
+        return warnings;
     }
 
     long lineOf(String hostname) {

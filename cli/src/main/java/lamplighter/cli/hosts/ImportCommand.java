@@ -37,9 +37,7 @@ final class ImportCommand extends AddingCommand {
         if (!hosts.problems().isEmpty()) {
             return refuse(hosts.problems());
         }
-        if (!hosts.ignoredColumns().isEmpty()) {
-            err().println("Ignoring the columns " + hosts.ignoredColumns() + "; only hostname and app are read.");
-        }
+        hosts.warnings().forEach(warning -> err().println(file + ": " + warning));
         try {
             add(hosts.assignments());
             return 0;

@@ -77,9 +77,16 @@ class HostsFileTest {
     }
 
     @Test
-    void aMisspeltColumnIsPointedOut() {
-        assertThat(new HostsFile("hostname,application\na.example,shop\n").ignoredColumns())
-                .containsExactly("application");
+    void likelyMistakesArePointedOut() {
+        assertThat(new HostsFile("hostname,application\na.example,shop\n").warnings())
+                .singleElement()
+                .asString()
+                .contains("[application]");
+        assertThat(new HostsFile("hostname,app\na.example,shop\nb.example,Shop\n").warnings())
+                .singleElement()
+                .asString()
+                .contains("line 3: shop and Shop");
+        assertThat(new HostsFile("").warnings()).containsExactly("it has no hostnames");
     }
 
     @Property(tries = 3000)

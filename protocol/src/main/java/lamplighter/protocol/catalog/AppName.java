@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * give two customers one state.
  */
 public final class AppName {
-    private static final Pattern VALID = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,252}");
+    private static final Pattern VALID = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,252}(?<!\\.)");
 
     private AppName() {}
 
@@ -24,7 +24,7 @@ public final class AppName {
     public static String check(String text) {
         if (!isValid(text)) {
             throw new IllegalArgumentException(Names.quote(text) + " is not an app name: use up to 253 ASCII letters,"
-                    + " digits, dots, hyphens and underscores, with no dot or hyphen first");
+                    + " digits, dots, hyphens and underscores, with no hyphen first and no dot at either end");
         }
         return text;
     }

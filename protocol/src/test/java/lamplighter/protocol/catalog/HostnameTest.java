@@ -87,7 +87,7 @@ class HostnameTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"..", ".hidden", "-rf", "a/b", "=1+1", "a b", "''", "bücher", "="})
+    @CsvSource({"..", ".hidden", "shop.", "-rf", "a/b", "=1+1", "a b", "''", "bücher", "="})
     void anAppNameThatIsUnsafeSomewhereIsRefused(String name) {
         assertThatThrownBy(() -> AppName.check(name)).hasMessageContaining("is not an app name");
     }
