@@ -71,7 +71,7 @@ public record Status(
             return session.catalogs().pages(earlier, pages, null).thenCompose(catalog -> {
                 List<Row> rows = catalog.liveIn(dark.keySet());
                 if (rows.isEmpty() && survey.doubtful() > 0) {
-                    return round(session, survey, catalog);
+                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog));
                 }
                 List<Listing.Entry> examples = rows.stream()
                         .limit(EXAMPLES)

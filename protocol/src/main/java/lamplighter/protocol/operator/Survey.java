@@ -1,8 +1,8 @@
 package lamplighter.protocol.operator;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Survey {
     private final Session session;
-    private final Roster roster;
+
     private final Progress progress;
     private final SortedMap<String, Beats.Stored> beats = new TreeMap<>();
     private final Map<Integer, Standing> byMatchingHeir = new HashMap<>();
     private final SortedMap<Integer, Standing> byBinding = new TreeMap<>();
-    private final Deque<Integer> doubtful = new ArrayDeque<>();
+    private final List<Integer> doubtful = new ArrayList<>();
+    private Roster roster;
     private int moving;
 
     private Survey(Session session, Roster roster, Progress progress) {
@@ -47,7 +48,7 @@ final class Survey {
     static CompletableFuture<Survey> begin(Session session, Progress progress) {
         var survey = new Survey(session, session.rosters().roster(), progress);
         return Futures.list(session.context(), Beat.PREFIX)
-                .thenCompose(survey::readBeats)
+                .thenCompose(survey::readListed)
                 .thenApply(_ -> survey.compare());
     }
 
@@ -55,7 +56,7 @@ final class Survey {
     CompletableFuture<Void> resolve(int most) {
         var some = new ArrayList<Integer>();
         while (some.size() < most && !doubtful.isEmpty()) {
-            some.add(doubtful.remove());
+            some.add(doubtful.removeLast());
         }
         if (some.isEmpty()) {
             return Futures.done();
@@ -69,6 +70,17 @@ final class Survey {
                         slot -> slots.find(slot).thenAccept(found -> bindings.put(slot, found)))
                 .thenCompose(_ -> session.rosterEvenIfHalted())
                 .thenAccept(newer -> bindings.forEach((slot, found) -> judge(slot, found, newer)));
+    }
+
+    /** Catches up with a fleet that is moving: a box's next beat may settle all of its slots in one read. */
+    CompletableFuture<Survey> reconsider() {
+        roster = session.rosters().roster();
+        compare();
+        return readBeats(roster.members().stream()
+                        .filter(member -> !byMatchingHeir.containsKey(member.number()))
+                        .map(Member::box)
+                        .toList())
+                .thenApply(_ -> compare());
     }
 
     /** Null while the slot is doubtful. */
@@ -116,12 +128,16 @@ final class Survey {
     }
 
     @SuppressWarnings("EnumOrdinal") // A beat's signal is its state's ordinal.
-    private CompletableFuture<Void> readBeats(ListResult.Page listing) {
+    private CompletableFuture<Void> readListed(ListResult.Page listing) {
         var names = new TreeSet<String>();
         roster.members().forEach(member -> names.add(member.box()));
         listing.entries().stream()
                 .filter(entry -> Beat.signalOfSize(entry.size()) != BoxState.SEALED.ordinal())
                 .forEach(entry -> names.add(entry.key().substring(Beat.PREFIX.length())));
+        return readBeats(names);
+    }
+
+    private CompletableFuture<Void> readBeats(Collection<String> names) {
         return session.paced(
                 names,
                 "Reading beats",
@@ -132,19 +148,25 @@ final class Survey {
     }
 
     private Survey compare() {
+        byMatchingHeir.clear();
         var due = new HashMap<Integer, Long>();
         for (int slot = 0; slot < roster.slots(); slot++) {
             due.merge(roster.heirs()[slot], Beat.Load.digestOf(slot), Long::sum);
         }
         for (Member member : roster.members()) {
             Beats.Stored stored = beats.get(member.box());
-            if (stored != null && stored.beat().load().digest() == due.getOrDefault(member.number(), 0L)) {
+            if (stored != null
+                    && stored.beat().incarnation().equals(member.incarnation())
+                    && stored.beat().load().digest() == due.getOrDefault(member.number(), 0L)) {
                 byMatchingHeir.put(member.number(), Standing.ownedBy(member, stored));
             }
         }
+        doubtful.clear();
         IntStream.range(0, roster.slots())
                 .filter(slot -> standing(slot) == null)
                 .forEach(doubtful::add);
+        // Heirs claim in order. Reading in that order too would follow them, and never meet a dark slot.
+        Collections.shuffle(doubtful, session.context().random());
         return this;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import lamplighter.protocol.Bench;
+import lamplighter.protocol.Context;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,24 @@ class FleetReportsTest {
 
         assertThat(desk.status().settled()).isTrue();
         assertThat(bench.takeCalls()).noneMatch(call -> call.key().startsWith(Binding.PREFIX));
+    }
+
+    @Test
+    void statusReadsFewBindingsEvenDuringAColdStart() {
+        var wide = new Desk(1, 8000);
+        wide.startBoxes("a", "b", "c");
+        wide.add(Desk.numbered("a", 8000));
+        Context watcher = wide.bench.context("watcher");
+
+        for (boolean settled = false; !settled; ) {
+            wide.bench.takeCalls();
+            settled = wide.bench.await(Status.read(watcher, Progress.NONE)).settled();
+            assertThat(wide.bench.takeCalls().stream()
+                            .filter(call -> call.machine().equals("watcher")
+                                    && call.key().startsWith(Binding.PREFIX))
+                            .count())
+                    .isLessThan(4000);
+        }
     }
 
     @Test
