@@ -1,5 +1,8 @@
 package lamplighter.box.apps;
 
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -7,16 +10,22 @@ import java.util.OptionalInt;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
+import lamplighter.node.BootClock;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.LocalTick;
 
 /** Has the guard start a run, with a port and a state token that are its own until it is confirmed gone. */
 public final class GuardedLauncher implements Launcher {
+    private static final System.Logger LOG = System.getLogger("lamplighter.app");
+    private static final Duration COMPLAINT_GAP = Duration.ofSeconds(10);
+
     private final GuardLink guard;
     private final RunnerSettings settings;
     private final Ports ports;
     private final StateApi stateApi;
     private final int maxAwake;
     private int awake;
+    private LocalTick complainedAt = LocalTick.LONG_AGO;
 
     public GuardedLauncher(GuardLink guard, RunnerSettings settings, Ports ports, StateApi stateApi, int maxAwake) {
         this.guard = guard;
@@ -30,6 +39,7 @@ public final class GuardedLauncher implements Launcher {
     public OptionalInt launch(Tenure tenure, String app, Runner.Listener listener) {
         Optional<Ports.Reservation> free = awake < maxAwake ? ports.reserve() : Optional.empty();
         if (free.isEmpty()) {
+            complain(awake < maxAwake ? "no port of --app-ports is free" : "--max-awake apps are running");
             return OptionalInt.empty();
         }
         Ports.Reservation port = free.get();
@@ -55,6 +65,14 @@ public final class GuardedLauncher implements Launcher {
                 listener.gone(run, why);
             }
         }));
+    }
+
+    private void complain(String why) {
+        LocalTick now = BootClock.now();
+        if (complainedAt.plus(COMPLAINT_GAP).isBefore(now)) {
+            complainedAt = now;
+            LOG.log(WARNING, "refusing to wake more than " + awake + " apps: " + why);
+        }
     }
 
     @Override

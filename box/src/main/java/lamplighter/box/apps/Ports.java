@@ -19,6 +19,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * free for the app. The range should lie below the kernel's ephemeral ports, which any connection may take.
  */
 public final class Ports {
+    private static final int TRIES_FOR_A_RESTED_PORT = 64;
+
     private final int first;
     private final int count;
     private int next;
@@ -54,11 +56,20 @@ public final class Ports {
         throw new IllegalArgumentException("'" + range + "' is not a range within 1024-65535, such as 28000-31999");
     }
 
-    /** Goes round the range, so a port rests for as long as possible. Empty if all are taken. */
+    /**
+     * Goes round the range, so a port rests for as long as possible. Empty if all are taken.
+     *
+     * <p>For a minute after an app's end, its closed connections keep the port from any app that does not ask for
+     * SO_REUSEADDR. Nearly every server asks, so such a port is second choice, and better than none.
+     */
     Optional<Reservation> reserve() {
-        for (int tried = 0; tried < count; tried++) {
+        return search(Math.min(count, TRIES_FOR_A_RESTED_PORT), false).or(() -> search(count, true));
+    }
+
+    private Optional<Reservation> search(int tries, boolean reuse) {
+        for (int tried = 0; tried < tries; tried++) {
             next = (next + 1) % count;
-            Optional<Reservation> reservation = tryToReserve(first + next);
+            Optional<Reservation> reservation = tryToReserve(first + next, reuse);
             if (reservation.isPresent()) {
                 return reservation;
             }
@@ -66,14 +77,13 @@ public final class Ports {
         return Optional.empty();
     }
 
-    private static Optional<Reservation> tryToReserve(int port) {
+    private static Optional<Reservation> tryToReserve(int port, boolean reuse) {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         Reservation reservation = null;
         try (var trial = SocketChannel.open(StandardProtocolFamily.INET)) {
             reservation = new Reservation(port, DatagramChannel.open(StandardProtocolFamily.INET));
             reservation.claim().bind(address);
-            // As strict as an app that does not ask for SO_REUSEADDR: a port in TIME_WAIT counts as taken.
-            trial.setOption(StandardSocketOptions.SO_REUSEADDR, false).bind(address);
+            trial.setOption(StandardSocketOptions.SO_REUSEADDR, reuse).bind(address);
             return Optional.of(reservation);
         } catch (IOException taken) {
             if (reservation != null) {

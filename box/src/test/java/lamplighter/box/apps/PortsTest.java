@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +25,22 @@ class PortsTest {
 
         try (var next = otherAgent.reserve().orElseThrow()) {
             assertThat(next.port()).isEqualTo(reservation.port());
+        }
+    }
+
+    @Test
+    void portOfAnAppThatHasJustEndedIsBetterThanNone() throws IOException {
+        int port;
+        try (var reservation = Ports.parse("28000-31999").reserve().orElseThrow();
+                var app = new ServerSocket(reservation.port(), 1, InetAddress.getLoopbackAddress());
+                var client = new Socket(InetAddress.getLoopbackAddress(), reservation.port())) {
+            port = reservation.port();
+            app.accept().close(); // Closing first leaves the app's end in TIME_WAIT.
+            assertThat(client.getInputStream().read()).isNegative();
+        }
+
+        try (var again = Ports.parse(port + "-" + port).reserve().orElseThrow()) {
+            assertThat(again.port()).isEqualTo(port);
         }
     }
 

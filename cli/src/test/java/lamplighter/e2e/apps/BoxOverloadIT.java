@@ -59,6 +59,7 @@ class BoxOverloadIT {
                 assertThat(edge.request("GET", "third.test", "/").headers().firstValue("Lamplighter-Refused"))
                         .as("one app more than --max-awake")
                         .contains("overloaded");
+                assertThat(box.log()).contains("--max-awake apps are running");
             } finally {
                 closeAll(clients);
                 box.powerOff();
