@@ -41,6 +41,7 @@ class LimitsTest {
                 arguments(400, "GET http://b/ HTTP/1.1\r\nHost: a\r\n\r\n"),
                 arguments(400, "GET http://a.b/ HTTP/1.1\r\nHost: a\r\n\r\n"),
                 arguments(400, "GET nothing HTTP/1.1\r\nHost: a\r\n\r\n"),
+                arguments(400, "GET /a\0b HTTP/1.1\r\nHost: a\r\n\r\n"),
                 arguments(400, "hello\r\n\r\n"),
                 arguments(405, "CONNECT a:1 HTTP/1.1\r\nHost: a\r\n\r\n"),
                 arguments(413, POST + "Content-Length: 1001\r\n\r\n"),

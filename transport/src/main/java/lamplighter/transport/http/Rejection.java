@@ -77,9 +77,6 @@ enum Rejection {
     private static boolean acceptTarget(HttpRequest request, String host) {
         String target = request.uri();
         for (int i = 0; i < target.length(); i++) {
-            if (target.charAt(i) <= ' ' || target.charAt(i) == 0x7f) {
-                return false;
-            }
             if (target.charAt(i) > 0x7f) {
                 request.setUri(percentEncoded(target));
                 return acceptTarget(request, host);
