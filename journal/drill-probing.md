@@ -30,4 +30,5 @@ The first drill also failed `commits_count_once`, as it should: the counters ros
 - Nodes that shared the drill's process group were woken by SIGHUP when the shell that started the drill exited. Each
   node now has its own session, and a small shell ends them if the drill is killed.
 - With 3 s of warm-up at the full rate, reads in a quiet fleet took 1.05 s at p99, all in the first 10 s, while the edges
-  opened connections to 600 boxes. The drill now has those opened first, so it does not measure a cold edge under load.
+  opened connections to 600 boxes. On a busy machine such a queue took 30 s to clear. The drill now has the connections
+  opened first and eases the traffic in, so it does not measure a cold edge under load.

@@ -36,7 +36,7 @@ final class DeathsKnownInTime extends Checker {
         super("deaths_known_in_45s", run, ledger);
     }
 
-    /** From a last beat until a box was first seen to know, where no outage moved the deadline. An upper bound. */
+    /** From a last beat until a box was first seen to know, unless it or the bucket was away. An upper bound. */
     Distribution detection() {
         return detection;
     }
@@ -113,9 +113,14 @@ final class DeathsKnownInTime extends Checker {
                 Time.seconds(aliveAt - dead.lastBeatAt()));
         if (aliveAt <= deadline && knownAt > deadline) {
             unconfirmed += deadline < run.end() ? 1 : 0;
-        } else if (deadline == dead.lastBeatAt() + LIMIT) {
+        } else if (deadline == dead.lastBeatAt() + LIMIT && !wasAway(viewer, dead.lastBeatAt(), knownAt)) {
             detection.add(Math.min(knownAt, run.end()) - dead.lastBeatAt());
         }
+    }
+
+    private boolean wasAway(String box, long from, long to) {
+        return run.faultsOn(box).stream()
+                .anyMatch(fault -> fault.keepsFromBucket() && fault.span().overlaps(from, to));
     }
 
     private long deadline(Incarnation box) {

@@ -92,6 +92,9 @@ public final class BoxViews implements AutoCloseable {
         lastAsked = Math.max(lastAsked, now - gap - 50 * Time.MILLISECOND);
         while (lastAsked + gap <= now && !boxes.isEmpty()) {
             lastAsked += gap;
+            while (!sweep.isEmpty() && !boxes.containsKey(sweep.element())) {
+                sweep.remove();
+            }
             if (sweep.isEmpty()) {
                 sweep.addAll(boxes.keySet());
             }

@@ -15,8 +15,8 @@ import lamplighter.drill.scenario.Scenario;
 
 /** Everything that watches a fleet from outside, as its clients and its operators can. It only records. */
 public final class Observer implements AutoCloseable {
-    /** Traffic before time 0, so that the figures are not those of cold JVMs. */
-    public static final long WARM_UP = 5 * Time.SECOND;
+    /** The full traffic before time 0, in which every box is also asked for its first view. */
+    public static final long LEAD_IN = 2 * Time.SECOND;
 
     private static final int READS_AT_ONCE = 32;
     private static final int BOXES_TRIED_BY_NEW_EDGE = 20;
@@ -113,15 +113,16 @@ public final class Observer implements AutoCloseable {
     public void run(long start, long end) throws InterruptedException {
         recorder.note(new Note.Started(start));
         views.start();
-        traffic.run(start, end);
+        traffic.run(start, end, 1);
         recorder.note(new Note.Ended(end, traffic.longestLag()));
         traffic.settle();
         edges.up().stream().limit(1).forEach(edge -> readEach(edge, traffic.written()));
     }
 
-    /** Has each edge connect to each box, a few at a time. A cold edge that met the full traffic would queue for seconds. */
-    public void openConnections() {
+    /** Has each edge connect to each box, and eases the traffic in, so that the figures are not those of cold JVMs. */
+    public void warmUp() throws InterruptedException {
         edges.up().forEach(edge -> readEach(edge, directory.oneHostnamePerBox()));
+        traffic.warmUp();
     }
 
     private void readEach(Edge edge, List<String> hostnames) {
@@ -151,11 +152,10 @@ public final class Observer implements AutoCloseable {
         prober.expect(ProbeSample.amongAdded(hostnames));
     }
 
-    /** Gives new hostnames traffic once they are bound. Returns those that were not by the deadline. */
-    public List<String> added(List<String> hostnames, long deadline) throws InterruptedException {
-        List<String> missing = awaitBound(hostnames, deadline);
+    /** Gives new hostnames traffic once they are bound. */
+    public void added(List<String> hostnames) throws InterruptedException {
+        awaitBound(hostnames, Time.NEVER);
         popularity.add(hostnames);
-        return missing;
     }
 
     /** Chooses hostnames to remove, and stops asking for them. */

@@ -18,6 +18,8 @@ final class Traffic implements AutoCloseable {
     static final long TIMEOUT = 30 * Time.SECOND;
 
     private static final int MOST_IN_FLIGHT = 7_000;
+    private static final long LONGEST_WARM_UP = 60 * Time.SECOND;
+    private static final long SLOW = 100 * Time.MILLISECOND;
 
     private final Http http = new Http("traffic", TIMEOUT, MOST_IN_FLIGHT);
     private final Scenario.Traffic shape;
@@ -27,6 +29,7 @@ final class Traffic implements AutoCloseable {
     private final Set<String> written = ConcurrentHashMap.newKeySet();
     private final LongAdder sent = new LongAdder();
     private final LongAdder failed = new LongAdder();
+    private final LongAdder slowReads = new LongAdder();
     private final AtomicLong longestLag = new AtomicLong();
 
     Traffic(Scenario.Traffic shape, Popularity popularity, Edges edges, long seed) {
@@ -40,8 +43,22 @@ final class Traffic implements AutoCloseable {
         return Math.max(10, shape.rps() / 10);
     }
 
-    /** Sends from now until {@code end}. Requests before {@code start} only warm the fleet up. */
-    void run(long start, long end) throws InterruptedException {
+    /**
+     * Doubles the rate step by step up to the full one, and repeats any step in which many reads were slow. Cold JVMs
+     * that met the full rate at once would build a queue that lasts well into the scenario.
+     */
+    void warmUp() throws InterruptedException {
+        long deadline = Time.now() + LONGEST_WARM_UP;
+        for (double share = 0.125; share <= 1 && Time.now() < deadline; ) {
+            slowReads.reset();
+            run(Time.NEVER, Time.now() + Time.SECOND, share);
+            settle();
+            share *= slowReads.sum() <= share * (shape.rps() + surveyRps(shape)) / 20 ? 2 : 1;
+        }
+    }
+
+    /** Sends a share of the rate from now until {@code end}. Requests before {@code start} are not counted. */
+    void run(long start, long end, double share) throws InterruptedException {
         long began = Time.now();
         Double shiftEvery = shape.hotSetShiftsEveryS();
         long shiftPeriod = shiftEvery == null ? Time.NEVER : Time.of(shiftEvery);
@@ -49,8 +66,8 @@ final class Traffic implements AutoCloseable {
         long requests = 0;
         long surveys = 0;
         while (true) {
-            long requestDue = shape.rps() == 0 ? Time.NEVER : began + Time.of(requests / shape.rps());
-            long surveyDue = began + Time.of(surveys / surveyRps(shape));
+            long requestDue = shape.rps() == 0 ? Time.NEVER : began + Time.of(requests / (share * shape.rps()));
+            long surveyDue = began + Time.of(surveys / (share * surveyRps(shape)));
             long due = Math.min(end, Math.min(requestDue, surveyDue));
             Time.sleepUntil(due);
             if (due == end) {
@@ -83,6 +100,9 @@ final class Traffic implements AutoCloseable {
         edges.ask(http, due, kind, choices.get(random.nextInt(choices.size())), hostname, exchange -> {
             if (counted && !exchange.ok()) {
                 failed.increment();
+            }
+            if (kind != Kind.WRITE && exchange.took() > SLOW) {
+                slowReads.increment();
             }
         });
         if (counted) {

@@ -58,8 +58,8 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                 if (auditLog == null) {
                     tasks.start(sentinels::followMoves);
                 }
-                observer.openConnections();
-                long start = Time.now() + Observer.WARM_UP;
+                observer.warmUp();
+                long start = Time.now() + Observer.LEAD_IN;
                 progress.say("every hostname is bound; time 0 is at " + (start + clock.ahead()) / Time.MILLISECOND
                         + " ms on the store's clock");
                 progress.startsAt(start);

@@ -50,8 +50,8 @@ public record LocalDrill(
     private static void play(Stage stage, StoreMeter storeMeter) throws InterruptedException {
         var processMeter = new ProcessMeter(stage.fleet(), stage.recorder());
         stage.progress().say("every hostname is bound; warming up");
-        stage.observer().openConnections();
-        long start = Time.now() + Observer.WARM_UP;
+        stage.observer().warmUp();
+        long start = Time.now() + Observer.LEAD_IN;
         stage.progress().startsAt(start);
         new Script(stage).play(start);
         var random = new Random(stage.scenario().seed());

@@ -16,7 +16,6 @@ import lamplighter.drill.scenario.Scenario.Target;
 /** Plays a scenario's events, each on its own thread and at its own time. */
 final class Script {
     private static final int MOST_NAMES_PER_COMMAND = 5_000;
-    private static final long LONGEST_BINDING = 60 * Time.SECOND;
 
     private final Stage stage;
     private final Picker picker;
@@ -45,7 +44,7 @@ final class Script {
         }
     }
 
-    private void play(int index, Event event, Random random) throws InterruptedException {
+    private void play(int index, Event event, Random random) throws IOException, InterruptedException {
         Target target = event.target();
         if (target != null) {
             strike(index, event, target, random);
@@ -54,7 +53,7 @@ final class Script {
         stage.progress().say(event.action() + (event.count() > 0 ? " " + event.count() : ""));
         switch (event.action()) {
             case JOIN -> spread(event, event.count(), random, _ -> faults.join(index, event));
-            case ADD_HOSTNAMES, REMOVE_HOSTNAMES -> changeCatalog(event, random);
+            case ADD_HOSTNAMES, REMOVE_HOSTNAMES -> changeCatalog(event);
             default -> faults.strike(index, event, List.of());
         }
     }
@@ -96,18 +95,21 @@ final class Script {
         }
     }
 
-    /** One command for each second of the spread. */
-    private void changeCatalog(Event event, Random random) throws InterruptedException {
-        int count = event.count();
-        int commands = Math.clamp(Math.round(event.spreadS()), 1, count);
-        spread(event, commands, random, i -> {
-            int size = (int) ((i + 1L) * count / commands - (long) i * count / commands);
-            if (event.action() == Action.ADD_HOSTNAMES) {
+    /** One command at a time and at most one a second, each for all the hostnames that have fallen due. */
+    private void changeCatalog(Event event) throws IOException, InterruptedException {
+        long began = Time.now();
+        for (int done = 0; done < event.count(); ) {
+            long next = Time.now() + Time.SECOND;
+            double share = Math.min(1, Time.seconds(next - began) / Math.max(1, event.spreadS()));
+            int size = (int) Math.ceil(share * event.count()) - done;
+            if (size > 0 && event.action() == Action.ADD_HOSTNAMES) {
                 add(Stage.hostnames(hostnamesNamed.getAndAdd(size), size));
-            } else {
+            } else if (size > 0) {
                 remove(size);
             }
-        });
+            done += size;
+            Time.sleepUntil(next);
+        }
     }
 
     private void add(List<String> hostnames) throws IOException, InterruptedException {
@@ -115,11 +117,7 @@ final class Script {
         stage.observer().adding(hostnames);
         stage.fleet().importHostnames(hostnames);
         stage.recorder().note(new Note.Catalog(began, Time.now(), hostnames, List.of()));
-        List<String> unbound = stage.observer().added(hostnames, Time.now() + LONGEST_BINDING);
-        if (!unbound.isEmpty()) {
-            stage.progress().say(unbound.size() + " new hostnames are not bound yet, such as " + unbound.getFirst());
-            stage.observer().awaitBound(unbound, Time.NEVER);
-        }
+        stage.tasks().start(() -> stage.observer().added(hostnames));
     }
 
     private void remove(int count) throws InterruptedException {
