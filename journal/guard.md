@@ -1,0 +1,42 @@
+# The guard
+
+**Problem.** A lease is worth only what it stops. An agent that is killed or frozen cannot stop its apps, and an app's
+processes do not stay together: the test app leaves a child with a new session, a new parent and an empty environment.
+Whatever finds such a child must work without root, and must still work after agent and guard are both gone.
+
+## Finding an app's processes
+
+Only the last option was built. The others were ruled out by what Linux documents, not by measurement.
+
+| option | why not |
+|---|---|
+| Process group or session | One `setsid` escapes it. |
+| A cgroup for each app | The best where it is writable, but that needs root or delegation, so a second mechanism would be needed anyway. |
+| The guard as subreaper | An orphan arrives with no sign of which app it came from, and the tie ends when the guard dies. |
+| A PID namespace for each app | Needs root or unprivileged user namespaces. |
+| A variable in the environment | `env -i` escapes it. |
+| **A mark in an unused resource limit** | Chosen. Fork, exec, `setsid` and `setuid` all keep it, anyone may set it, and it needs no file. |
+
+The mark is the hard `RLIMIT_LOCKS`: 38 bits from the box's name and bucket, and 24 for the run. Signals go through a
+pidfd that is opened before the mark is read again, so a reused process id is never hit.
+
+The price is a sweep of the process table for each stop, freeze or thaw. Over about 670 entries of `/proc`, a sweep took
+4.2 ms with `prlimit(2)` and 26 ms by reading each `limits` file, so the file is read only for other users' processes. The
+mark stops accidents, not malice: an app can lower its own limit.
+
+## The guard starts the apps
+
+If the agent started them, it could be frozen between checking its lease and the `exec`, and then start an app after the
+guard had frozen the rest. With the guard as the parent, the deadline and the start are on one thread. A wake costs a
+pipe message and three small `exec`s more: 20 ms through the edge, against 4.7 ms for a warm request and 1.3 ms for the
+test program's own start (medians of 200).
+
+## What failed
+
+- **Memory for each request.** The first budget, 256 KiB, was arithmetic. A flood ran a 48 MB agent out of direct memory.
+  A download that its client never reads holds 0.6 MiB, so the budget is now 1 MiB.
+- **A second lost on a new box.** Reads that met a handover took 1.04 s at p99, and a crash left hostnames dark for 1.72 s,
+  though every claim had landed within 0.9 s. The slow requests that were traced went to a box that had just joined: edges
+  that connected during its first read of their keys waited a second for the next read. Answering them from the first gave
+  0.70 s and 1.18 s.
+- **Ports in TIME_WAIT** counted as taken, so a box with 40 ports refused wakes for a minute. They are now second choice.
