@@ -15,8 +15,7 @@ final class StandInEdge implements AutoCloseable {
     final Semaphore arrivals = new Semaphore(0);
     private final HttpServer server =
             HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
-    private volatile String box;
-    private volatile long generation;
+    private volatile Directory.Owner owner;
 
     StandInEdge() throws IOException {
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -28,17 +27,17 @@ final class StandInEdge implements AutoCloseable {
         return server.getAddress();
     }
 
-    void answerFrom(String newBox, long newGeneration) {
-        generation = newGeneration;
-        box = newBox;
+    void answerFrom(String box, long generation) {
+        owner = new Directory.Owner(box, generation);
     }
 
     private void handle(HttpExchange exchange) throws IOException {
-        String answering = box;
+        Directory.Owner answering = owner;
         arrivals.release();
         if (answering != null) {
             byte[] body = """
-                    {"app": "%s", "box": "%s", "generation": %d, "count": 0}""".formatted(exchange.getRequestHeaders().getFirst("Host"), answering, generation)
+                    {"app": "%s", "box": "%s", "generation": %d, "count": 0}""".formatted(
+                            exchange.getRequestHeaders().getFirst("Host"), answering.box(), answering.generation())
                     .getBytes(UTF_8);
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
