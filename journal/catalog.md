@@ -52,13 +52,17 @@ unless a range is given. The follower and the churn ran the protocol classes in 
 ## Slow writers and quick ones
 
 A change that folds many pages takes seconds, and would lose the head every time to a writer that commits several times a
-second. So a writer that loses a costly attempt, or two cheap ones, writes a reservation into the head, and the others wait
-until the head changes or the stated time is over. It is only a hint: the conditional write still decides. An import of 40,000
-into a million, beside 50 changes a second, finished in 21 s and held those changes up for at most 10 s (measured before the
-cheaper fold). A writer that dies holding a reservation costs the next one up to 60 s.
+second. So such a writer puts a reservation into the head, and the others wait until the head changes or the stated time is
+over. It is only a hint: the conditional write still decides. An import of 40,000 into a million, beside 50 changes a second,
+finished in 21 s and held those changes up for at most 10 s (measured before the cheaper fold). A writer that dies holding a
+reservation costs the next one up to 60 s.
+
+At first every loser reserved, and folded its pages while the others waited. A drill that started two commands of 25 hostnames
+a second saw them pile up, to over a minute each. Now a loser folds nothing and lets the log grow, up to 2,048 rows, so its next
+attempt is little more than a read and a write. The writer that would pass that bound reserves, and folds for everybody.
 
 ## What is left
 
 - Tombstones are never collected, so the catalog grows with every hostname that it has ever held.
-- The last 512 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
+- The last 512 to 2,048 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
 - The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.

@@ -14,6 +14,10 @@ import picocli.CommandLine.Command;
         },
         footer = "%nExample:%n  lamplighter recover --bucket s3://fleet")
 public final class RecoverCommand extends ReportingCommand {
+    private static final String CAVEAT =
+            "if the bucket was restored from an older copy, the commits and the changes to hostnames"
+                    + " made since then are lost too; it has forgotten them, so they cannot be listed";
+
     @Override
     protected int run() {
         createBucket();
@@ -22,13 +26,14 @@ public final class RecoverCommand extends ReportingCommand {
                 .put("boxes_fenced", result.boxesFenced())
                 .put("hostnames", result.hostnames());
         result.losses().forEach(json.putArray("losses")::add);
+        json.put("caveat", CAVEAT);
         var text = new StringBuilder("Recovered %s, after fencing %s. Every generation from now on is above %d."
                 .formatted(
                         Words.count(result.hostnames(), "hostname"),
                         Words.count(result.boxesFenced(), "box"),
                         result.floor()));
         result.losses().forEach(loss -> text.append("%nNote: %s.".formatted(loss)));
-        report(json, text);
+        report(json, text.append("%nNote: %s.".formatted(CAVEAT)));
         return 0;
     }
 }

@@ -17,9 +17,13 @@ import java.util.TreeSet;
  */
 public final class Revision {
     /** At 50 changes a second, a follower may fall ten seconds behind before it has to reload pages. */
-    static final int MAX_LOG = 512;
+    private static final int USUAL_LOG = 512;
+
+    /** Writers in a hurry let the log grow this far. The one that would pass it folds it back to the usual length. */
+    private static final int MAX_LOG = 2048;
 
     private final CatalogHead next;
+    private final boolean overflowed;
     private final Map<Integer, List<Row>> changedByFoldedPage = new TreeMap<>();
 
     /** The numbers in the head that a change may alter. */
@@ -29,8 +33,11 @@ public final class Revision {
         }
     }
 
-    /** @param changed at most one row per key, each of the next version */
-    public Revision(CatalogHead base, List<Row> changed, Totals totals, String write) {
+    /**
+     * @param changed at most one row per key, each of the next version
+     * @param hurried folds nothing unless it must, to be quick enough to win against other writers
+     */
+    public Revision(CatalogHead base, List<Row> changed, Totals totals, String write, boolean hurried) {
         long version = base.version() + 1;
         var kept = new TreeSet<>(Row.BY_KEY);
         kept.addAll(base.log());
@@ -39,7 +46,9 @@ public final class Revision {
         base.log().stream().filter(kept::contains).forEach(log::add);
         log.addAll(changed);
 
-        int leaving = Math.max(0, log.size() - MAX_LOG);
+        overflowed = log.size() > MAX_LOG;
+        int excess = Math.max(0, log.size() - USUAL_LOG);
+        int leaving = overflowed ? excess : hurried ? 0 : Math.min(excess, 2 * changed.size());
         var pages = new TreeMap<Integer, PageRef>();
         base.pages().forEach(page -> pages.put(page.number(), page));
         for (Row row : log.subList(0, leaving)) {
@@ -77,6 +86,11 @@ public final class Revision {
     /** To be written once the folded pages are. */
     public CatalogHead head() {
         return next;
+    }
+
+    /** Whether it folds much, and would have to even in a hurry. */
+    public boolean overflowed() {
+        return overflowed;
     }
 
     public List<PageRef> folded() {

@@ -27,15 +27,15 @@ import org.jspecify.annotations.Nullable;
  * sustains many changes a second on a key that takes few writes.
  *
  * <p>A commit prepares what its rows rely on (slots, their floors, folded pages), and then writes the head on the
- * version that it read. If another writer came first, the edits run again on the new version. Whatever an interrupted
+ * version that it read. If another writer came first, the edits run again on the new version, in a hurry. An
+ * attempt that is slow all the same, or that keeps losing, first reserves the head. Whatever an interrupted
  * commit leaves behind is unused, and harmless.
  */
 final class CatalogWriter {
     /** Edits beyond this many are refused until the queue has drained. */
     private static final int MAX_WAITING = 10_000;
 
-    /** An attempt with more pages than this is too dear to lose twice. */
-    private static final int CHEAP_PAGES = 16;
+    private static final int LOSSES_BEFORE_RESERVING = 6;
 
     private static final Duration LONGEST_RESERVATION = Duration.ofSeconds(60);
     private static final Duration RESERVED_POLL = Duration.ofMillis(200);
@@ -138,29 +138,33 @@ final class CatalogWriter {
                     if (changed.isEmpty() && draft.totals().equals(Revision.Totals.of(base.head()))) {
                         return Futures.done();
                     }
-                    var revision = new Revision(base.head(), changed, draft.totals(), outer.uniqueId());
+                    var revision = new Revision(base.head(), changed, draft.totals(), outer.uniqueId(), losses > 0);
+                    // A small change overflows the log only after rivals have filled it.
+                    boolean hasRivals =
+                            losses > 0 || changed.size() < base.head().log().size();
+                    boolean likelyToLose = losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals);
+                    if (likelyToLose && !base.head().writes().getLast().equals(reservation)) {
+                        return reserve(timeFor(revision, changed.size(), losses))
+                                .thenCompose(write -> attempt(batch, losses, write, base));
+                    }
                     return prepareSlots(changed, batch.progress())
                             .thenCompose(_ -> commit(batch, losses, base, revision));
                 });
     }
 
     private CompletableFuture<Void> commit(Batch batch, int losses, Catalog base, Revision revision) {
-        LocalTick began = outer.now();
         return new Commit(session, batch.progress()).write(base, revision).thenCompose(landed -> {
             if (!revision.folded().isEmpty()) {
                 var _ = sweeper.sweepSoon(session);
             }
-            if (landed) {
-                return Futures.done();
-            }
-            if (losses == 0 && revision.folded().size() <= CHEAP_PAGES) {
-                return attempt(batch, 1, "", base);
-            }
-            Duration needed = Spans.times(outer.now().since(began), 3)
-                    .plusSeconds(1 + batch.names().size() / 100_000);
-            return reserve(Spans.min(needed, LONGEST_RESERVATION))
-                    .thenCompose(reservation -> attempt(batch, losses + 1, reservation, base));
+            return landed ? Futures.done() : attempt(batch, losses + 1, "", base);
         });
+    }
+
+    /** Generous, and more so after each loss: a reservation ends with its commit, and runs out only if that is late. */
+    private static Duration timeFor(Revision revision, int rows, int losses) {
+        Duration once = Duration.ofMillis(1500 + 20L * revision.folded().size() + rows / 50);
+        return Spans.min(once.multipliedBy(1L + losses), LONGEST_RESERVATION);
     }
 
     private CompletableFuture<Void> prepareSlots(List<Row> changed, Progress progress) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -121,6 +122,24 @@ class HostChangesTest {
         }
 
         assertThat(desk.rows()).hasSize(3000 + small);
+    }
+
+    @Test
+    void aStreamOfSeparateCommandsDoesNotPileUp() {
+        desk.add(Desk.numbered("a", 4000));
+        var commands = new ArrayList<CompletableFuture<?>>();
+
+        for (int i = 0; i < 200; i++) {
+            commands.add(new HostChanges(bench.context("command"))
+                    .add(Desk.numbered("c" + i + "-", 25), false, Progress.NONE));
+            bench.runFor(Duration.ofMillis(250));
+            assertThat(commands.stream().filter(command -> !command.isDone()).count())
+                    .as("commands under way")
+                    .isLessThan(30);
+        }
+
+        commands.forEach(bench::await);
+        assertThat(desk.rows()).hasSize(9000);
     }
 
     @Test
