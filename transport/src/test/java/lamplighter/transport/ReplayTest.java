@@ -8,9 +8,12 @@ import static lamplighter.transport.RelayTest.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -198,6 +201,33 @@ class ReplayTest {
         chain.onBox = _ -> retries.add("seen");
         assertThat(client.send(GET).read().refusal()).isEqualTo("unreachable");
         assertThat(retries).isEmpty();
+    }
+
+    @Test
+    void requestsForAStuckBoxShareTwoHandshakesAndStayUnseen() throws Exception {
+        try (var stuck = ServerSocketChannel.open().bind(Chain.ANY_PORT)) {
+            var box = new Upstream("stuck", "127.0.0.1:" + stuck.socket().getLocalPort(), "key");
+            var forwarded = new CountDownLatch(20);
+            chain.onEdge = exchange -> {
+                exchange.forward(box);
+                forwarded.countDown();
+            };
+            List<RawClient> clients = new ArrayList<>();
+            for (int i = 0; i < 20; i++) {
+                clients.add(chain.client().send(GET));
+            }
+            assertThat(forwarded.await(30, SECONDS)).isTrue();
+            chain.edgeRelay.abandon(box);
+            for (RawClient each : clients) {
+                try (each) {
+                    assertThat(each.read().refusal()).isEqualTo("unreachable");
+                }
+            }
+            stuck.accept().close();
+            stuck.accept().close();
+            stuck.configureBlocking(false);
+            assertThat(stuck.accept()).isNull();
+        }
     }
 
     @Test
