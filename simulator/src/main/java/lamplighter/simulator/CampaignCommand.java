@@ -1,7 +1,11 @@
 package lamplighter.simulator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import lamplighter.simulator.campaign.Campaign;
 import lamplighter.simulator.campaign.Trial;
@@ -62,6 +66,9 @@ final class CampaignCommand implements Callable<Integer> {
                     "%,15d  %s.%s%n",
                     campaign.counters().of(kind), kind.getDeclaringClass().getSimpleName(), kind));
         }
+        campaign.failures().stream()
+                .collect(groupingBy(verdict -> verdict.complaint().split(":", 2)[0], TreeMap::new, counting()))
+                .forEach((checker, seeds) -> out.printf("%s: %,d seeds%n", checker, seeds));
         out.println("never reached: " + campaign.neverReached());
         out.printf(
                 "%,d seeds in %d s: %,d failed; fingerprint %016x%n",

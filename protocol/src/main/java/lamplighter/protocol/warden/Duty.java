@@ -42,6 +42,7 @@ public final class Duty {
     private final String incarnation;
     private final Heart heart;
     private final Glance glance;
+    private final LocalTick began;
     private final Withdrawals withdrawals;
     private final BooleanSupplier edgesExist;
     private @Nullable Shift shift;
@@ -64,6 +65,7 @@ public final class Duty {
         this.incarnation = incarnation;
         this.heart = heart;
         this.edgesExist = edgesExist;
+        began = context.now();
         glance = new Glance(context);
         withdrawals = new Withdrawals(context);
     }
@@ -90,8 +92,10 @@ public final class Duty {
             work(follower.isKeptHere() ? 0 : Wardens.COUNT);
         } else {
             rest();
-            // After an outage a pulse proves little: it may have been sent before, by a warden that has since died.
-            if (follower.age().compareTo(PULSE_LATE) > 0
+            // To a newcomer, or after an outage, a fresh roster proves little: its writer may be dead already.
+            boolean newHere = !roster.members().isEmpty() && !context.elapsed(began, Timings.PULSE);
+            if (newHere
+                    || follower.age().compareTo(PULSE_LATE) > 0
                     || !context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE)) {
                 glance.takeUnlessRecent(roster.members().size());
             }

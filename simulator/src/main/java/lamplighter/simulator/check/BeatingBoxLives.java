@@ -5,7 +5,6 @@ import static lamplighter.simulator.kernel.World.seconds;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.fleet.Yard;
 import lamplighter.simulator.kernel.MachineClock;
-import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,7 @@ final class BeatingBoxLives extends Checker {
     }
 
     private void checkAge(Uplink writer, Life life) {
-        Beat.Witnessed witness = life.lastBeat().witness();
-        long shortLease = witness == null ? Long.MAX_VALUE : witness.leaseMillis();
-        long lease = Math.min(life.lastBeat().leaseMillis(), shortLease) * Timeline.MILLISECOND;
+        long lease = life.shortestLease();
         long age = now() - life.lastBeatAt();
         if (writer != life.agent().machine().uplink() && age < lease * (1 - MachineClock.MAX_DRIFT)) {
             throw broken("%s sealed %s only %s s after a beat that stated a lease of %s s"

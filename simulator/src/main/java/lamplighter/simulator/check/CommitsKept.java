@@ -44,6 +44,12 @@ final class CommitsKept extends Checker {
         generationOfCommit.put(count, tenure.generation());
     }
 
+    /** Where a disk was lost and {@code If-Match} creates, an old commit can make its object again. */
+    @Override
+    public void bindingCreated(Binding created) {
+        created.states().forEach((app, state) -> newestLanded.merge(app, countIn(state), Math::max));
+    }
+
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
         if (ledger.isDamaged()) {

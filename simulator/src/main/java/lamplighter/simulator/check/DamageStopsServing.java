@@ -18,6 +18,7 @@ final class DamageStopsServing extends Checker {
 
     private final Map<Agent, Long> epochs = new HashMap<>();
     private final Map<Agent, Long> betrayedAt = new HashMap<>();
+    private boolean missing;
 
     DamageStopsServing(Yard yard, Ledger ledger) {
         super(yard, ledger);
@@ -27,6 +28,7 @@ final class DamageStopsServing extends Checker {
     public void damaged(String key) {
         if (key.equals(RosterHead.KEY)) {
             StoredObject stored = yard.store().shelf().peek(key);
+            missing = stored == null;
             long left = Json.decode(stored == null ? new byte[0] : stored.body(), RosterHead.class)
                     .map(RosterHead::epoch)
                     .orElse(0L);
@@ -49,6 +51,10 @@ final class DamageStopsServing extends Checker {
                 betrayedAt.remove(agent);
             }
             epochs.put(agent, epoch);
+        }
+        if (missing && yard.store().shelf().peek(RosterHead.KEY) != null) {
+            missing = false;
+            betrayedAt.clear(); // If-Match has created it again, perhaps as the very next version.
         }
         Long since = betrayedAt.isEmpty() ? null : betrayedAt.get(agent);
         if (since != null

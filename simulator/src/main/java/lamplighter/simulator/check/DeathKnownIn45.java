@@ -50,7 +50,7 @@ final class DeathKnownIn45 extends Checker {
     }
 
     private boolean isKnownToAll(Admitted silent) {
-        long silence = now() - silent.life.lastBeatAt();
+        long silence = now() - silent.life.silentSince();
         if (silence < DEADLINE) {
             return false;
         }

@@ -11,6 +11,8 @@ public interface History {
     /** With no {@code after}, the beat was deleted. */
     default void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {}
 
+    default void bindingCreated(Binding created) {}
+
     default void bindingWritten(Uplink writer, Binding before, Binding after) {}
 
     default void bindingDeleted(Uplink writer, Binding before) {}

@@ -135,6 +135,8 @@ public final class Ledger implements Shelf.Watcher, Observer {
             readers.forEach(reader -> reader.bindingWritten(writer, before, after));
         } else if (before != null) {
             readers.forEach(reader -> reader.bindingDeleted(writer, before));
+        } else if (after != null) {
+            readers.forEach(reader -> reader.bindingCreated(after));
         }
         setBinding(slot, after);
     }
@@ -156,6 +158,8 @@ public final class Ledger implements Shelf.Watcher, Observer {
             life.seal(writer != life.agent().machine().uplink());
         } else if (life != null && after.verdict() == null) {
             life.beat(after, now);
+        } else if (life != null) {
+            life.evict(now);
         }
     }
 

@@ -2,6 +2,7 @@ package lamplighter.simulator.check;
 
 import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.kernel.Timeline;
 
 /** What has truly become of one incarnation. Times are true time. */
 public final class Life {
@@ -9,6 +10,8 @@ public final class Life {
     private final long bornAt;
     private Beat lastBeat;
     private long lastBeatAt;
+    private long rewrittenAt;
+    private long statedUntil;
     private boolean sealed;
     private boolean sealedByOthers;
 
@@ -16,7 +19,7 @@ public final class Life {
         this.agent = agent;
         this.bornAt = now;
         this.lastBeat = first;
-        this.lastBeatAt = now;
+        beat(first, now);
     }
 
     public Agent agent() {
@@ -34,6 +37,23 @@ public final class Life {
 
     public long lastBeatAt() {
         return lastBeatAt;
+    }
+
+    /** Where the deadlines count from: its last stored beat, or an eviction, which stores that beat again. */
+    long silentSince() {
+        return rewrittenAt;
+    }
+
+    /** The least time for which its last beat must stand before a seal. */
+    long shortestLease() {
+        Beat.Witnessed witness = lastBeat.witness();
+        long millis = Math.min(lastBeat.leaseMillis(), witness == null ? Long.MAX_VALUE : witness.leaseMillis());
+        return millis * Timeline.MILLISECOND;
+    }
+
+    /** The furthest that any of its beats reached. A later one that states less cannot take back its word to an edge. */
+    long statedUntil() {
+        return statedUntil;
     }
 
     long bornAt() {
@@ -57,6 +77,12 @@ public final class Life {
     void beat(Beat beat, long now) {
         lastBeat = beat;
         lastBeatAt = now;
+        rewrittenAt = now;
+        statedUntil = Math.max(statedUntil, now + shortestLease());
+    }
+
+    void evict(long now) {
+        rewrittenAt = now;
     }
 
     void seal(boolean byOthers) {

@@ -41,7 +41,10 @@ final class RightBox extends Checker {
             throw broken("%s forwarded %s to %s, which never held slot %d at generation %d"
                     .formatted(edge, route.hostname(), life, route.slot(), route.generation()));
         }
-        if (life.isSealedByOthers() && !life.isDeceived() && !edge.clockStoodSince(life.bornAt())) {
+        if (life.isSealedByOthers()
+                && now() > life.statedUntil()
+                && !life.isDeceived()
+                && !edge.clockStoodSince(life.bornAt())) {
             throw broken("%s forwarded %s to %s, whose lease is over".formatted(edge, route.hostname(), life));
         }
     }

@@ -1,0 +1,78 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.simulator.check.Life;
+import lamplighter.simulator.fleet.BoxMachine;
+import org.junit.jupiter.api.Test;
+
+/** Box names come and go for ever, and the bucket must not grow with them. */
+class AutoscalingTest extends Incident {
+    private static final int NAMES = Integer.getInteger("names", 200);
+
+    @Test
+    void namesThatHaveComeAndGoneLeaveNothingBehind() {
+        open(6, 0, 12, Settings.DEFAULT);
+
+        for (int name = 0; name < NAMES; name++) {
+            BoxMachine box = yard.addBox("cloud-a", 1);
+            Runnable leave = name % 4 == 0 ? box::powerOff : () -> box.terminate(() -> {});
+            yard.world().timeline().after(seconds(3), leave);
+            runFor(0.2);
+        }
+        runFor(180);
+
+        assertThat(count(Event.JOINED)).isGreaterThan(NAMES * 9L / 10);
+        assertThat(yard.store().shelf().keysUnder(Beat.PREFIX)).hasSize(6);
+        assertThat(yard.store().shelf().keysUnder(RosterHead.SNAPSHOTS)).hasSizeLessThan(10);
+        assertThat(yard.store().shelf().peek(RosterHead.KEY).body()).hasSizeLessThan(8192);
+        everythingIsServed();
+    }
+
+    @Test
+    void aBoxThatSleptThroughTheCollectionOfItsBeatServesNothingWhenThatBeatIsCreatedAgain() {
+        open(4, 1);
+        BoxMachine sleeper = owner();
+        Life life = lifeOf(sleeper);
+
+        sleeper.pause(seconds(170));
+        runFor(169);
+        assertThat(yard.store().shelf().peek(Beat.key(sleeper.name()))).isNull();
+        sleeper.uplink().delayReplies("get roster", seconds(5), seconds(6));
+        runFor(4);
+
+        assertThat(secondsSince(life.lastBeatAt()))
+                .as("If-Match has created the key")
+                .isLessThan(3);
+        assertThat(serves(sleeper)).isFalse();
+        runFor(30);
+        assertThat(isMember(life)).isFalse();
+        assertThat(isMember(lifeOf(sleeper))).isTrue();
+    }
+
+    @Test
+    void aDeleteThatLandsOnALiveBeatCostsARestartAndNothingElse() {
+        open(4, 1);
+        BoxMachine box = owner();
+        yard.boxes().forEach(each -> each.uplink().delayRequests("delete beats/", seconds(60), seconds(140)));
+        box.powerOff();
+        runUntilShopLeaves(box);
+        runFor(60);
+        runUntil(() -> count(Event.BEAT_COLLECTED) > 0);
+
+        box.start();
+        runFor(57);
+        Life life = lifeOf(box);
+        box.uplink().cut(seconds(40)); // Or its next beat would create the key again.
+        runFor(60);
+
+        assertThat(count(Event.SEALED_UNREADABLE)).isEqualTo(1);
+        assertThat(isMember(life)).isFalse();
+        assertThat(isMember(lifeOf(box))).isTrue();
+        everythingIsServed();
+    }
+}
