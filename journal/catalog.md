@@ -60,6 +60,7 @@ reservation costs the next one up to 60 s.
 At first every loser reserved, and folded its pages while the others waited. A drill that started two commands of 25 hostnames
 a second saw them pile up, to over a minute each. Now a loser folds nothing and lets the log grow, up to 2,048 rows, so its next
 attempt is little more than a read and a write. The writer that would pass that bound reserves, and folds for everybody.
+At the same rate, 60 commands against 40,000 hostnames then took 1.4 to 3.0 s each, JVM start included, at a lower machine load.
 
 ## What is left
 
