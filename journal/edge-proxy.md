@@ -50,7 +50,11 @@ at 3%. That left little to tune. Variants, in requests per CPU-second over four 
 
 One change was kept: a short request or reply is written as one piece, and headers that a box has checked are not checked again. The
 ratio of medians to nginx at 40,000 hostnames went from 0.86 to 1.00, and to Caddy from 2.9 to 4.0. The ranges before and after overlap, so
-part of that is noise. The figures in `docs/edge.md` are from commit 509ed63.
+part of that is noise. The figures in `docs/edge.md` are from commit 509ed63, before `Lender`.
+
+A later check with `Lender`, at f70933b, ran while the machine was saturated: the edge and nginx got half a core or less of their two, and
+served 2,400 to 5,500 requests a second. The medians of three runs were 7,710 for the edge, 11,988 for nginx and 4,070 for Caddy, or 0.64×
+and 1.9×. A starved JVM that had not finished compiling would explain that, but it has not been confirmed on a quiet machine.
 
 ## What failed
 
