@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turns {
     private static final int REQUESTS_PER_CLAIM = 2;
-    /** The fleet's boxes share this many claims under way, so a bucket that slows down is asked less. */
+    /** The heirs of one epoch share this many claims under way, so a bucket that slows down is asked less. */
     private static final int FLEETS_MOST_UNDER_WAY = 256;
 
     private static final int LEAST_UNDER_WAY = 2;
@@ -45,17 +44,21 @@ final class Turns {
     void rosterMoved(Roster before, Roster after, int self) {
         int moves = 0;
         int releases = 0;
+        int gained = 0;
         for (int slot = 0; slot < after.slots(); slot++) {
             int was = slot < before.slots() ? before.heirs()[slot] : 0;
             if (was != after.heirs()[slot]) {
                 moves++;
+                gained += after.heirs()[slot] == self ? 1 : 0;
                 releases += after.member(was) == null ? 0 : 1;
             }
         }
         int rosterReads = Math.min(moves, after.members().size());
         spareRate = after.timings().spareRate();
-        long own = IntStream.of(after.heirs()).filter(heir -> heir == self).count();
-        mostUnderWay = (int) Math.max(LEAST_UNDER_WAY, FLEETS_MOST_UNDER_WAY * own / Math.max(1, after.slots()));
+        if (gained > 0) {
+            int share = Math.max(LEAST_UNDER_WAY, (int) ((long) FLEETS_MOST_UNDER_WAY * gained / moves));
+            mostUnderWay = waiting.isEmpty() ? share : Math.max(mostUnderWay, share);
+        }
         fleetDone = fleetDone
                 .orLater(context.now())
                 .plus(Spans.ofSeconds((REQUESTS_PER_CLAIM * moves + releases + rosterReads) / spareRate));
