@@ -120,6 +120,10 @@ public final class Desk {
                 .toList();
     }
 
+    public List<Tenure> tenuresOf(String box) {
+        return boxes.get(box).gate().tenures();
+    }
+
     /** The one tenure that serves the hostname, once the fleet has settled. */
     public Tenure serving(String hostname) {
         settle();

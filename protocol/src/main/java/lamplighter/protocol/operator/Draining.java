@@ -3,14 +3,16 @@ package lamplighter.protocol.operator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
@@ -27,6 +29,14 @@ public final class Draining {
     private final String box;
     private final Progress progress;
 
+    /** The slots of which the box has been seen to be the heir, and those of them that no other box owns yet. */
+    private final Set<Integer> given = new HashSet<>();
+
+    private final SortedSet<Integer> left = new TreeSet<>();
+
+    /** The box's beat when nothing was left. */
+    private @Nullable Beat earlierBeat;
+
     private Draining(Session session, String box, Progress progress) {
         this.session = session;
         this.box = box;
@@ -37,7 +47,7 @@ public final class Draining {
     public static CompletableFuture<Integer> drain(Context context, String box, Duration limit, Progress progress) {
         return Session.once(context, session -> {
             var draining = new Draining(session, box, progress);
-            return draining.mark().thenCompose(slots -> draining.awaitEmpty(slots, limit));
+            return draining.mark().thenCompose(_ -> draining.awaitEmpty(limit));
         });
     }
 
@@ -45,8 +55,7 @@ public final class Draining {
     public static CompletableFuture<Integer> evict(Context context, String box, Duration limit, Progress progress) {
         return Session.once(context, session -> {
             var draining = new Draining(session, box, progress);
-            return draining.mark()
-                    .thenCompose(slots -> draining.bar(limit).thenCompose(_ -> draining.awaitEmpty(slots, limit)));
+            return draining.mark().thenCompose(_ -> draining.bar(limit).thenCompose(_ -> draining.awaitEmpty(limit)));
         });
     }
 
@@ -74,16 +83,21 @@ public final class Draining {
                 }));
     }
 
-    /** Completes with the slots that were the box's. */
-    private CompletableFuture<List<Integer>> mark() {
+    private CompletableFuture<Void> mark() {
         return checkKnown().thenCompose(roster -> {
-            Member member = roster.named(box);
-            List<Integer> slots = IntStream.range(0, roster.slots())
-                    .filter(slot -> member != null && roster.heirs()[slot] == member.number())
-                    .boxed()
-                    .toList();
-            return setDrained(true).thenApply(_ -> slots);
+            noteSlots(roster);
+            return setDrained(true);
         });
+    }
+
+    /** Wardens may name the box an heir until they have seen the mark, so every roster that is read counts. */
+    private void noteSlots(Roster roster) {
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            if (isOurs(roster.heir(slot))) {
+                given.add(slot);
+                left.add(slot);
+            }
+        }
     }
 
     private CompletableFuture<Void> setDrained(boolean drained) {
@@ -109,22 +123,32 @@ public final class Draining {
                         () -> session.roster().thenApply(roster -> roster.hasLeft(member.asOwner()))));
     }
 
-    private CompletableFuture<Integer> awaitEmpty(List<Integer> slots, Duration limit) {
-        var left = new TreeSet<>(slots);
+    private CompletableFuture<Integer> awaitEmpty(Duration limit) {
         return session.await(
                         limit,
                         () ->
                                 "%s is marked as drained, but is not empty after %s; 'lamplighter evict %s' does not need its help"
                                         .formatted(box, Spans.text(limit), box),
-                        () -> session.roster()
-                                .thenCompose(roster -> dropMoved(left, roster).thenCompose(_ -> {
-                                    progress.update("Moving slots", slots.size() - left.size(), slots.size());
-                                    return left.isEmpty() ? holdsNothing(roster) : checkCanMove(roster);
-                                })))
-                .thenApply(_ -> slots.size());
+                        () -> session.roster().thenCompose(this::isEmpty))
+                .thenApply(_ -> given.size());
     }
 
-    private CompletableFuture<Void> dropMoved(SortedSet<Integer> left, Roster roster) {
+    private CompletableFuture<Boolean> isEmpty(Roster roster) {
+        if (!roster.drained().contains(box)) {
+            throw new OperatorException(OperatorException.Kind.CONFLICT, box + " has been undrained meanwhile");
+        }
+        noteSlots(roster);
+        return dropMoved(roster).thenCompose(_ -> {
+            progress.update("Moving slots", given.size() - left.size(), given.size());
+            if (left.isEmpty()) {
+                return holdsNothing(roster);
+            }
+            earlierBeat = null;
+            return checkCanMove(roster);
+        });
+    }
+
+    private CompletableFuture<Void> dropMoved(Roster roster) {
         var slots = new Slots(session, Progress.NONE);
         // A slot whose heir is still this box cannot have moved.
         List<Integer> reassigned =
@@ -141,21 +165,28 @@ public final class Draining {
                 }));
     }
 
-    /** The box may also hold slots that were on their way elsewhere before we looked. Its beat counts those too. */
+    /**
+     * The box may also hold slots that were on their way elsewhere before we looked, and only its beat counts those. The
+     * stored beat may be older than a claim, and the next may be in flight, so it takes the one after that.
+     */
     private CompletableFuture<Boolean> holdsNothing(Roster roster) {
-        return roster.named(box) == null
-                ? completedFuture(true)
-                : new Beats(session)
-                        .read(box)
-                        .thenApply(stored -> stored.map(Beats.Stored::beat)
-                                .map(beat -> beat.isSealed() || beat.load().slots() == 0)
-                                .orElse(false));
+        Member member = roster.named(box);
+        if (member == null) {
+            return completedFuture(true);
+        }
+        return new Beats(session).read(box).thenApply(stored -> {
+            Beat beat = stored.map(Beats.Stored::beat).orElse(null);
+            if (beat == null || !beat.incarnation().equals(member.incarnation())) {
+                return false;
+            }
+            if (earlierBeat == null || !earlierBeat.incarnation().equals(beat.incarnation())) {
+                earlierBeat = beat;
+            }
+            return beat.isSealed() || (beat.load().slots() == 0 && beat.sequence() >= earlierBeat.sequence() + 2);
+        });
     }
 
     private CompletableFuture<Boolean> checkCanMove(Roster roster) {
-        if (!roster.drained().contains(box)) {
-            throw new OperatorException(OperatorException.Kind.CONFLICT, box + " has been undrained meanwhile");
-        }
         if (roster.members().stream().allMatch(member -> roster.drained().contains(member.box()))) {
             throw new OperatorException(
                     OperatorException.Kind.UNAVAILABLE,

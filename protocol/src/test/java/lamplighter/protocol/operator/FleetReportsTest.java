@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.ownership.Binding;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class FleetReportsTest {
@@ -90,6 +93,21 @@ class FleetReportsTest {
         assertThat(bench.await(Draining.undrain(desk.context, "a"))).isTrue();
         bench.runFor(Duration.ofMinutes(2));
         assertThat(servers()).contains("a", "b");
+    }
+
+    @Property(tries = 40)
+    void aBoxDrainedJustAsItGetsSlotsHoldsNoneAfterwards(@ForAll long seed) {
+        var racing = new Desk(seed, 64);
+        racing.startBoxes("a", "b");
+        racing.add(Desk.numbered("a", 40));
+        racing.bench.runFor(Duration.ofMillis(new SplittableRandom(seed).nextInt(600)));
+
+        racing.bench.await(Draining.drain(racing.context, "a", LIMIT, Progress.NONE));
+
+        for (int i = 0; i < 200; i++) {
+            assertThat(racing.tenuresOf("a")).isEmpty();
+            racing.bench.runFor(Duration.ofMillis(20));
+        }
     }
 
     @Test
