@@ -42,8 +42,10 @@ async def exchange(
     fields = {"Host": str(address), "Connection": "close", "Content-Length": str(len(body)), **(headers or {})}
     head = f"{method} {path} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in fields.items())
     try:
-        return _parse(await asyncio.wait_for(_send(address, f"{head}\r\n{body}".encode()), timeout))
-    except (OSError, asyncio.TimeoutError, http.client.HTTPException) as error:
+        # Not wait_for, which can swallow a cancellation and so keep a polling loop alive for ever.
+        async with asyncio.timeout(timeout):
+            return _parse(await _send(address, f"{head}\r\n{body}".encode()))
+    except (OSError, http.client.HTTPException) as error:
         return Reply(0, repr(error))
 
 
