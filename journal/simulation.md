@@ -10,8 +10,9 @@ together, with the deadlines.
   a time.
 - **A few kinds of fault per seed,** in clusters, aimed at the warden, the last claimant or the last victim.
 - **Each roster is decoded once per run,** through `Context.decoder`. Decoding was 45% of the CPU at 600 boxes.
-- **Planted bugs steer the faults.** Four of the first 21 went uncaught in 1,000 seeds. Two of those named the wrong checker.
-  `Plot`, which joins faults, and delays in one direction only, caught the other two within 70 seeds.
+- **Planted bugs steer the faults.** Four of the first 21 escaped their checker for 1,000 seeds. With `Plot`, which joins
+  faults, with delays in one direction only, and with two of them given to the checker that speaks first, each was caught
+  within 70 seeds.
 
 ## Bugs in the protocol
 
