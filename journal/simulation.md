@@ -41,3 +41,10 @@ None broke safety. The first 1,000 seeds had 22 missed deadlines.
 - After data loss, `recover` has only the store's clock. If that has stepped back since the last recovery, the floor is too low.
 - A box that shortens its lease, or names a witness, cannot take back the longer word that it gave a cut-off edge. The edge may
   forward to it after its seal, and its gate refuses.
+
+## Runs
+
+- Seeds 20,001 to 25,000 took 241 s on three cores. One missed the deadline after an outage, for a lone survivor with 20 s
+  leases. Every counter but `BUCKET_REJECTED` was reached.
+- Of four seeds at the reference size, one missed 60 s, after five losses of a pool in 55 s and a throttle.
+- After 50,000 box names, at five a second, the bucket held the six live beats. One orphan took 62 s on the way.
