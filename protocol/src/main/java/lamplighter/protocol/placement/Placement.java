@@ -1,6 +1,7 @@
 package lamplighter.protocol.placement;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import lamplighter.protocol.roster.Roster;
@@ -14,12 +15,17 @@ import lamplighter.protocol.roster.Roster;
 public final class Placement {
     private Placement() {}
 
-    /** Pairs of a slot and its new heir's number. */
-    public static int[] heirs(Roster roster, Fitness fitness) {
+    /**
+     * Pairs of a slot and its new heir's number.
+     *
+     * @param stranded slots whose heirs are not fit, and are unlikely to have claimed them
+     */
+    public static int[] heirs(Roster roster, Fitness fitness, Set<Integer> stranded) {
         boolean somewhereToGo = !fitness.fit().isEmpty();
         int[] slots = IntStream.range(0, roster.slots())
                 .filter(slot -> roster.heir(slot) == null
-                        || (somewhereToGo && fitness.leaving().contains(roster.heirs()[slot])))
+                        || (somewhereToGo
+                                && (stranded.contains(slot) || fitness.leaving().contains(roster.heirs()[slot]))))
                 .toArray();
         if (slots.length == 0 || fitness.lastResort().isEmpty()) {
             return new int[0];

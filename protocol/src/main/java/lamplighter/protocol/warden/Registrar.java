@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
@@ -12,6 +13,7 @@ import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.placement.Placement;
 import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.roster.RosterHead;
@@ -35,6 +37,7 @@ final class Registrar {
     private final RosterFollower follower;
     private final Watch watch;
     private final Census census;
+    private final Bequests bequests;
     private final Rebalancer rebalancer;
     private final Archivist archivist;
     private final BooleanSupplier edgesExist;
@@ -58,6 +61,7 @@ final class Registrar {
         this.edgesExist = edgesExist;
         this.review = review;
         census = new Census(context, watch);
+        bequests = new Bequests(context, watch, follower.roster());
         rebalancer = new Rebalancer(context, watch);
         archivist = new Archivist(context);
         epochSince = context.now();
@@ -99,6 +103,7 @@ final class Registrar {
     private void noteEpoch(Roster roster) {
         if (roster.epoch() != epoch) {
             epoch = roster.epoch();
+            bequests.follow(roster);
             epochSince = context.now();
             placedAt = LocalTick.LONG_AGO;
             lastJoin = roster.admissions() == admissions ? lastJoin : context.now();
@@ -112,8 +117,9 @@ final class Registrar {
             return new int[0];
         }
         Timings timings = next.timings();
-        Fitness fitness = Fitness.of(next, member -> watch.isOverdue(member, timings), edgesExist.getAsBoolean());
-        int[] heirs = Placement.heirs(next, fitness);
+        Predicate<Member> overdue = member -> watch.isOverdue(member, timings);
+        Fitness fitness = Fitness.of(next, overdue, edgesExist.getAsBoolean());
+        int[] heirs = Placement.heirs(next, fitness, bequests.stranded(overdue));
         rebalancer.note(members);
         return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
     }

@@ -61,10 +61,21 @@ class PlacementTest {
         Roster before = placed(9, 900);
         Roster bereft = before.next(leaving(before, List.of(before.member(1))));
 
-        Roster after =
-                withHeirs(bereft, Placement.heirs(bereft, Fitness.of(bereft, member -> member.number() == 2, true)));
+        Roster after = withHeirs(
+                bereft, Placement.heirs(bereft, Fitness.of(bereft, member -> member.number() == 2, true), Set.of()));
 
         assertThat(load(after, 2)).isEqualTo(100);
+    }
+
+    @Test
+    void anOrphanWhoseHeirFellSilentGoesToTheNextInRank() {
+        Roster roster = placed(9, 900);
+        int silent = roster.heirs()[7];
+
+        int[] pairs = Placement.heirs(roster, Fitness.of(roster, member -> member.number() == silent, true), Set.of(7));
+
+        assertThat(pairs).hasSize(2).startsWith(7);
+        assertThat(pairs[1]).isNotEqualTo(silent);
     }
 
     @Test
@@ -96,7 +107,7 @@ class PlacementTest {
         Roster roster = placed(20, 400);
         Roster sick = roster.next(stating(BoxState.UNWELL, roster.members().subList(0, 11)));
 
-        assertThat(Placement.heirs(sick, fitness(sick))).isEmpty();
+        assertThat(Placement.heirs(sick, fitness(sick), Set.of())).isEmpty();
     }
 
     @Test

@@ -1,0 +1,65 @@
+package lamplighter.protocol.warden;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.LocalTick;
+
+/**
+ * The orphans that were lately given to each heir. An heir may have died just before it was named. If it has not beaten
+ * since and is now overdue, its orphans go to the next in rank, and do not wait out a second lease.
+ *
+ * <p>Naming another heir is always safe: if the first did claim, the second keeps looking (rule 9).
+ */
+final class Bequests {
+    /** A beat that is first seen this soon after may have been sent before. */
+    private static final Duration IN_FLIGHT = Duration.ofSeconds(1);
+
+    private record Bequest(int heir, LocalTick at) {}
+
+    private final Context context;
+    private final Watch watch;
+    private final Map<Integer, Bequest> bySlot = new HashMap<>();
+    private Roster known;
+
+    Bequests(Context context, Watch watch, Roster known) {
+        this.context = context;
+        this.watch = watch;
+        this.known = known;
+    }
+
+    void follow(Roster roster) {
+        for (int slot = 0; slot < Math.min(known.slots(), roster.slots()); slot++) {
+            int was = known.heirs()[slot];
+            int heir = roster.heirs()[slot];
+            if (was != heir && was != 0 && (bySlot.remove(slot) != null || roster.member(was) == null)) {
+                bySlot.put(slot, new Bequest(heir, context.now()));
+            }
+        }
+        known = roster;
+    }
+
+    /** The slots whose heirs are overdue, and have shown no sign of life since they were named. */
+    Set<Integer> stranded(Predicate<Member> overdue) {
+        var stranded = new HashSet<Integer>();
+        bySlot.entrySet().removeIf(entry -> {
+            Member heir = known.member(entry.getValue().heir());
+            Silence silence = heir == null ? null : watch.of(heir.box()).silence;
+            boolean over = heir == null
+                    || silence == null
+                    || entry.getValue().at().plus(IN_FLIGHT).isBefore(silence.since());
+            if (heir != null && !over && overdue.test(heir)) {
+                stranded.add(entry.getKey());
+            }
+            return over;
+        });
+        return stranded;
+    }
+}
