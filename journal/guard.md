@@ -33,6 +33,8 @@ test program's own start (medians of 200).
 
 ## What failed
 
+- **Agent and guard killed together.** The parent-death signal reaches only an app's first process, so its children ran on
+  beside the next owner's. Now a shell waits on a pipe from the guard, and kills whatever has the box's mark when that closes.
 - **Memory for each request.** The first budget, 256 KiB, was arithmetic. A flood ran a 48 MB agent out of direct memory.
   A download that its client never reads holds 0.6 MiB, so the budget is now 1 MiB.
 - **A second lost on a new box.** Reads that met a handover took 1.04 s at p99, and a crash left hostnames dark for 1.72 s,

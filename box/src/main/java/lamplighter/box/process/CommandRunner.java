@@ -29,6 +29,7 @@ final class CommandRunner implements Runner {
     private final Scheduler scheduler;
     private final Listener listener;
     private final MarkedProcesses processes;
+    private final DeadMansSwitch lastResort;
     private final Map<Integer, Life> lives = new HashMap<>();
     private final List<Runnable> awaitingLeftovers = new ArrayList<>();
     private boolean frozen;
@@ -51,6 +52,7 @@ final class CommandRunner implements Runner {
         this.scheduler = scheduler;
         this.listener = listener;
         this.processes = new MarkedProcesses(settings.identity());
+        this.lastResort = new DeadMansSwitch(processes.markOf(0), processes.markOf(Run.ID_LIMIT - 1));
     }
 
     @Override
@@ -62,9 +64,10 @@ final class CommandRunner implements Runner {
         builder.environment().putAll(run.environment());
         Process process;
         try {
+            lastResort.arm();
             process = builder.start();
         } catch (IOException e) {
-            listener.gone(run.id(), "could not be started: " + e.getMessage());
+            forget(run.id(), "could not be started: " + e.getMessage());
             return;
         }
         processes.markEarly(process, run.id());
@@ -78,7 +81,6 @@ final class CommandRunner implements Runner {
     /** Three tools of util-linux, each of which replaces itself with the next. */
     private List<String> commandLine(Run run) {
         long mark = processes.markOf(run.id());
-        // The parent-death signal is the last resort, for when agent and guard are killed together.
         var line = new ArrayList<>(
                 List.of("prlimit", "--locks=" + mark + ":" + mark, "setsid", "setpriv", "--pdeathsig=KILL"));
         AppUser user = settings.user();
@@ -162,8 +164,7 @@ final class CommandRunner implements Runner {
         }
         Map.copyOf(lives).forEach((run, life) -> {
             if (life.phase != Phase.RUNNING && census.provesGone(run)) {
-                lives.remove(run);
-                listener.gone(run, life.why);
+                forget(run, life.why);
             } else if (life.phase == Phase.TO_BE_ASKED && !frozen) {
                 life.phase = Phase.ASKED;
             }
@@ -173,6 +174,14 @@ final class CommandRunner implements Runner {
             nextSweep.cancel();
             nextSweep = scheduler.after(pause, () -> sweep(longer));
         }
+    }
+
+    private void forget(int run, String why) {
+        lives.remove(run);
+        if (lives.isEmpty()) {
+            lastResort.disarm();
+        }
+        listener.gone(run, why);
     }
 
     private Signal signalFor(int run) {

@@ -165,11 +165,29 @@ class GuardIT {
     }
 
     @Test
-    void nextAgentKillsWhatOutlivedBothAgentAndGuard() {
-        Scene scene = wake("leftover.test");
+    void appsDieWhenAgentAndGuardAreKilledTogether() {
+        Scene scene = wake("together.test");
         List<Long> both = List.of(scene.box().process().pid(), scene.guard().pid());
+
         signal("STOP", both);
         signal("KILL", both);
+
+        assertMovesCleanly(scene);
+    }
+
+    @Test
+    void nextAgentKillsWhatOutlivedAgentGuardAndSwitch() {
+        Scene scene = wake("leftover.test");
+        List<Long> all = Stream.concat(
+                        Stream.of(scene.box().process().toHandle(), scene.guard()),
+                        scene.guard()
+                                .children()
+                                .filter(child ->
+                                        child.info().commandLine().orElse("").contains("dead-mans-switch")))
+                .map(ProcessHandle::pid)
+                .toList();
+        signal("STOP", all);
+        signal("KILL", all);
         scene.box().process().onExit().join();
         Probe.awaitGone(List.of(probe.moments(scene.app(), "app").getFirst().pid()));
         assertThat(scene.pids()).anyMatch(Probe::isAlive);
