@@ -61,6 +61,16 @@ final class Linux {
         prlimit(pid, struct, MemorySegment.NULL);
     }
 
+    /** An old kernel, or a container's filter, would otherwise leave every app unfrozen without a word. */
+    void checkSignals() {
+        try (PidFd self = open((int) ProcessHandle.current().pid()).orElse(null)) {
+            if (self == null || !self.send(Signal.NONE)) {
+                throw new IllegalStateException(
+                        "apps could not be stopped: --app-command needs pidfd_open and pidfd_send_signal, from Linux 5.3");
+            }
+        }
+    }
+
     Optional<PidFd> open(int pid) {
         long descriptor = syscall(PIDFD_OPEN, pid, 0);
         return descriptor < 0 ? Optional.empty() : Optional.of(new PidFd((int) descriptor));
@@ -74,8 +84,9 @@ final class Linux {
             this.descriptor = descriptor;
         }
 
-        void send(Signal signal) {
-            syscall(PIDFD_SEND_SIGNAL, descriptor, signal.number);
+        /** False if the signal was not sent. */
+        boolean send(Signal signal) {
+            return syscall(PIDFD_SEND_SIGNAL, descriptor, signal.number) == 0;
         }
 
         /** True once every thread has ended, whether or not the process has been reaped. */

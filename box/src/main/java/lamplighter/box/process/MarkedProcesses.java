@@ -47,6 +47,7 @@ final class MarkedProcesses {
     }
 
     MarkedProcesses(String boxIdentity) {
+        linux.checkSignals();
         try {
             byte[] hash = MessageDigest.getInstance("SHA-256").digest(boxIdentity.getBytes(UTF_8));
             boxBits = ((ByteBuffer.wrap(hash).getLong() >>> 2) | (1L << 62)) & ~RUN_BITS;
