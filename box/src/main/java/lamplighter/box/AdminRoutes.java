@@ -89,7 +89,8 @@ final class AdminRoutes {
 
     private void hostnames(Exchange exchange) {
         node.context().scheduler().execute(() -> {
-            var _ = catalog.read(generations().keySet()).whenComplete((rows, failure) -> {
+            // The answer can run to megabytes, so it is not written on the thread that beats.
+            var _ = catalog.read(generations().keySet()).whenCompleteAsync((rows, failure) -> {
                 if (failure == null) {
                     exchange.json(200, new Hostnames(served(rows)));
                 } else {
