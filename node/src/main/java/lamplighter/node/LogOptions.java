@@ -26,6 +26,7 @@ public final class LogOptions {
 
     /** Call this first. */
     public void install(Clock wallClock) {
+        UnblockedLog.install();
         Logs.install(format, level, wallClock);
     }
 

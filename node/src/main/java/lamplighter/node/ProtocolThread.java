@@ -20,6 +20,8 @@ import lamplighter.protocol.time.Scheduler;
  * traffic can delay a beat. A task that throws has left a state that nobody should trust: the process ends at once.
  */
 final class ProtocolThread implements Scheduler, AutoCloseable {
+    private static final int LAST_TASKS_SECONDS = 5;
+
     private final EventLoopGroup group =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("protocol", true), NioIoHandler.newFactory());
     private final EventLoop loop = group.next();
@@ -58,14 +60,21 @@ final class ProtocolThread implements Scheduler, AutoCloseable {
         } catch (Throwable e) {
             try {
                 System.getLogger(ProtocolThread.class.getName()).log(Level.ERROR, "the protocol failed; exiting", e);
+                UnblockedLog.finish();
             } finally {
                 Runtime.getRuntime().halt(1);
             }
         }
     }
 
+    /** Waits for the last task, which would throw, and so end the process, if what it uses were closed under it. */
     @Override
     public void close() {
         var _ = group.shutdownGracefully(0, 1, SECONDS);
+        try {
+            group.awaitTermination(LAST_TASKS_SECONDS, SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

@@ -15,6 +15,8 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.s3.AwsEnvironment;
@@ -102,6 +104,26 @@ class NodeTest {
         assertThat(child.waitFor()).isZero();
     }
 
+    @Test
+    void closingWaitsForTheTaskUnderWay() throws IOException {
+        var finished = new AtomicBoolean();
+        try (Node node = node()) {
+            node.<Boolean>start(begun -> {
+                        begun.accept(true);
+                        LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+                        finished.set(true);
+                    })
+                    .join();
+        }
+        assertThat(finished).isTrue();
+    }
+
+    @Test
+    void aLogThatNobodyReadsDoesNotHoldUpTheProtocol() throws Exception {
+        Process child = child("flood");
+        assertThat(child.waitFor()).isZero();
+    }
+
     private static Process child(String mode) throws IOException {
         return new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
@@ -122,6 +144,16 @@ class NodeTest {
                 node().context().scheduler().execute(() -> {
                     throw new IllegalStateException("broken invariant");
                 });
+            } else if (arguments[0].equals("flood")) {
+                Node node = node();
+                for (int i = 0; i < 2000; i++) {
+                    node.start(done -> {
+                                node.context().report(Event.JOINED, "x".repeat(1000));
+                                done.accept(true);
+                            })
+                            .join();
+                }
+                return;
             } else {
                 System.out.println("waiting");
             }

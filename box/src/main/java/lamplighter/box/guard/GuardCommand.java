@@ -40,9 +40,8 @@ public final class GuardCommand implements Callable<Integer> {
         for (String signal : List.of("TERM", "INT", "HUP")) {
             Signals.handle(signal, () -> {});
         }
-        try (var _ = UnblockedLog.install();
-                var node = new Node(Role.GUARD, name, bucket.config(), skew.clock())) {
-            log.install(skew.clock());
+        log.install(skew.clock());
+        try (var node = new Node(Role.GUARD, name, bucket.config(), skew.clock())) {
             Guard guard = node.ask(() -> new Guard(node.context(), name, this::isOnlyGuard, System.in, System.out))
                     .join();
             return guard.finished().join() ? 0 : 1;
