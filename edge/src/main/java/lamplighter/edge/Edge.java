@@ -23,7 +23,7 @@ import lamplighter.transport.tls.Identity;
  * A running edge: the router on the protocol thread, its links on threads of their own so that traffic delays no box's
  * word, the proxy on the rest, and the admin API.
  */
-final class Edge implements Router.Listener, AutoCloseable {
+final class Edge implements AutoCloseable {
     private static final int LINK_THREADS = 2;
 
     private final Node node;
@@ -40,7 +40,7 @@ final class Edge implements Router.Listener, AutoCloseable {
         var identity = Identity.generate();
         var profile = new EdgeProfile(name, pool, identity.fingerprint());
         Context context = node.context();
-        router = new Router(context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), this);
+        router = new Router(context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), this::abandon);
         var view = new RouterView(router);
         proxyLoops = EventLoops.create("proxy", options.threads());
         var proxy = new Proxy(view, options.trusted(), options.waitingRoom(), node.metrics());
@@ -67,16 +67,9 @@ final class Edge implements Router.Listener, AutoCloseable {
                 .join();
     }
 
-    @Override
-    public void abandon(Member member) {
+    private void abandon(Member member) {
         relay.abandon(Proxy.upstream(member));
     }
-
-    @Override
-    public void changed(int slot) {}
-
-    @Override
-    public void catalogChanged() {}
 
     @Override
     public void close() {

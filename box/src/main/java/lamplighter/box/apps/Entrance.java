@@ -16,7 +16,7 @@ import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
 
 /**
- * Where every request from an edge comes in. It reaches an app only if the gate.get().admits it (rule 12), and only if there
+ * Where every request from an edge comes in. It reaches an app only if the gate admits it (rule 12), and only if there
  * is room: a box sheds load rather than run out of memory, and no one app gets more than half of the room.
  */
 public final class Entrance implements Handler {

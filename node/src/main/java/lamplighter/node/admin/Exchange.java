@@ -29,7 +29,6 @@ public final class Exchange {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Channel channel;
-    private final HttpHeaders requestHeaders;
     private final byte[] body;
     private final String rest;
     private final Map<String, List<String>> query;
@@ -43,7 +42,6 @@ public final class Exchange {
         this.rest = rest;
         this.query = query;
         this.finished = finished;
-        requestHeaders = request.headers();
         body = ByteBufUtil.getBytes(request.content());
         headers.set(CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
     }
@@ -56,10 +54,6 @@ public final class Exchange {
     public @Nullable String query(String name) {
         List<String> values = query.get(name);
         return values == null ? null : values.getFirst();
-    }
-
-    public @Nullable String requestHeader(String name) {
-        return requestHeaders.get(name);
     }
 
     public byte[] body() {

@@ -24,13 +24,4 @@ public final class Stream {
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
         return true;
     }
-
-    public void close() {
-        var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
-    }
-
-    /** Runs on the admin thread when the stream ends, for whatever reason. */
-    public void onClose(Runnable action) {
-        var _ = channel.closeFuture().addListener(_ -> action.run());
-    }
 }

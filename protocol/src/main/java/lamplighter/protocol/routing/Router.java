@@ -1,5 +1,6 @@
 package lamplighter.protocol.routing;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -28,22 +29,8 @@ import org.jspecify.annotations.Nullable;
  * or the edge's own start. An orphan's is refused, and its heir is told that the slot is wanted.
  */
 public final class Router {
-    /** Called on the protocol thread. */
-    public interface Listener {
-        /** The box is gone, or cannot be heard and has no lease that this edge knows of. Close its connections. */
-        void abandon(Member member);
-
-        /** The slot has a new owner or generation, or has lost its owner. */
-        void changed(int slot);
-
-        void catalogChanged();
-    }
-
     /** A box that serves a slot. */
     public record Holder(Member member, long generation) {}
-
-    /** A slot with no live owner that this edge knows of. */
-    public record Dark(int slot, Refusal reason, Duration lasted) {}
 
     private static final Duration POLL = Duration.ofMillis(400);
     private static final Duration TICK = Duration.ofMillis(100);
@@ -60,29 +47,28 @@ public final class Router {
 
     private final Context context;
     private final EdgeProfile profile;
-    private final Listener listener;
+    private final Consumer<Member> abandon;
     private final RosterFollower follower;
     private final CatalogFollower catalog;
     private final Routes routes;
     private final Fleet fleet;
     private final Demand demand;
     private final Waiters waiters;
-    private final LocalTick started;
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     private volatile boolean published;
     private boolean publishing;
     private boolean reviewQueued;
 
-    public Router(Context context, EdgeProfile profile, Links links, Listener listener) {
+    /**
+     * @param abandon closes the connections to a box that is gone, or that cannot be heard and has no lease that this
+     *     edge knows of; it is called on the protocol thread
+     */
+    public Router(Context context, EdgeProfile profile, Links links, Consumer<Member> abandon) {
         this.context = context;
         this.profile = profile;
-        this.listener = listener;
-        started = context.now();
+        this.abandon = abandon;
         follower = new RosterFollower(context, this::rosterChanged);
-        catalog = new CatalogFollower(context, () -> {
-            listener.catalogChanged();
-            reviewSoon();
-        });
+        catalog = new CatalogFollower(context, this::reviewSoon);
         routes = new Routes(this::routeChanged);
         String run = profile.name() + "/" + context.uniqueId();
         var hearing = new Hearing();
@@ -174,11 +160,6 @@ public final class Router {
         return published && catalog.version() >= 0 && damage() == null;
     }
 
-    /** Any thread may ask. */
-    public boolean isBucketAway() {
-        return context.now().isBefore(holdForBucketUntil);
-    }
-
     /** How long the member's lease runs, by its own word. Any thread may ask. */
     public Duration leaseLeft(Member member) {
         Contact contact = fleet.contact(member);
@@ -186,28 +167,6 @@ public final class Router {
         return contact == null
                 ? Duration.ZERO
                 : contact.leaseUntil().orLater(now).since(now);
-    }
-
-    /** Any thread may ask. It looks at every slot. */
-    public List<Dark> dark() {
-        var dark = new ArrayList<Dark>();
-        for (int slot = 0; slot < roster().slots(); slot++) {
-            Routes.Route route = routes.get(slot);
-            Refusal reason = switch (obstacle(slot, route)) {
-                case Decision.Refuse refuse -> refuse.refusal();
-                case Decision.Hold hold -> hold.refusal();
-                case null, default -> null;
-            };
-            if (reason != null) {
-                LocalTick since = route == null
-                        ? started
-                        : route.standing() == Routes.Standing.HELD
-                                ? route.contact().leaseUntil().orLater(route.since())
-                                : route.since();
-                dark.add(new Dark(slot, reason, context.now().since(since)));
-            }
-        }
-        return dark;
     }
 
     /** Why the slot cannot be forwarded to, or null if it can. */
@@ -234,6 +193,10 @@ public final class Router {
         return isBucketAway() ? new Decision.Hold(Refusal.BUCKET_AWAY) : new Decision.Refuse(refusal);
     }
 
+    private boolean isBucketAway() {
+        return context.now().isBefore(holdForBucketUntil);
+    }
+
     private void poll() {
         follower.poll();
         context.after(POLL, this::poll);
@@ -251,7 +214,6 @@ public final class Router {
     }
 
     private void routeChanged(int slot) {
-        listener.changed(slot);
         demand.passOn(slot, roster());
         reviewSoon();
     }
@@ -291,17 +253,14 @@ public final class Router {
 
     private void left(Contact contact) {
         if (routes.memberLeft(contact, context.now())) {
-            abandon(contact.member, "it has left the roster");
+            context.report(
+                    Event.BOX_ABANDONED,
+                    "closing the connections to %s, incarnation %s: it has left the roster"
+                            .formatted(contact.member.box(), contact.member.incarnation()));
+            abandon.accept(contact.member);
         } else {
-            context.after(LAST_REPLIES, () -> listener.abandon(contact.member));
+            context.after(LAST_REPLIES, () -> abandon.accept(contact.member));
         }
-    }
-
-    private void abandon(Member member, String why) {
-        context.report(
-                Event.BOX_ABANDONED,
-                "closing the connections to %s, incarnation %s: %s".formatted(member.box(), member.incarnation(), why));
-        listener.abandon(member);
     }
 
     private final class Hearing implements Contact.Hearer {
@@ -321,7 +280,7 @@ public final class Router {
 
         @Override
         public void lost(Contact contact) {
-            listener.abandon(contact.member);
+            abandon.accept(contact.member);
         }
     }
 }

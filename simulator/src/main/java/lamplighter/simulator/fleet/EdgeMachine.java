@@ -85,18 +85,7 @@ public final class EdgeMachine extends Machine {
         Links links = (member, listener) -> new Connection(
                         this, profile.key(), yard.agentWithKey(member.profile().key()), listener)
                 .edgeSide();
-        var started = new Router(contextOf(process), profile, links, new Router.Listener() {
-            @Override
-            public void abandon(Member member) {
-                closeConnectionsTo(member);
-            }
-
-            @Override
-            public void changed(int slot) {}
-
-            @Override
-            public void catalogChanged() {}
-        });
+        var started = new Router(contextOf(process), profile, links, this::closeConnectionsTo);
         process.execute(started::start);
         return started;
     }
