@@ -1,5 +1,6 @@
 package lamplighter.box;
 
+import lamplighter.node.Meters;
 import static java.util.stream.Collectors.toMap;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -48,26 +49,19 @@ final class AdminRoutes {
     }
 
     AdminServer addTo(AdminServer server) {
-        gauge(
+        var meters = new Meters(node.metrics(), "lamplighter_");
+        meters.gauge(
                 "lease_remaining_seconds",
                 "How long the box may serve without another beat.",
                 () -> box.gate().leaseLeft().toMillis() / 1e3);
-        gauge(
+        meters.gauge(
                 "slots_held",
                 "Slots that the box would serve now.",
                 () -> box.gate().tenures().size());
-        gauge("apps_awake", "Apps that are starting, running or stopping.", apps::appsAwake);
-        gauge("roster_epoch", "The newest roster that this node has read.", () ->
+        meters.gauge("apps_awake", "Apps that are starting, running or stopping.", apps::appsAwake);
+        meters.gauge("roster_epoch", "The newest roster that this node has read.", () ->
                 (double) box.roster().epoch());
         return server.metrics(node.metrics()).get("/v1/members", this::members).get("/v1/hostnames", this::hostnames);
-    }
-
-    private void gauge(String name, String help, DoubleSupplier value) {
-        GaugeWithCallback.builder()
-                .name("lamplighter_" + name)
-                .help(help)
-                .callback(sample -> sample.call(value.getAsDouble()))
-                .register(node.metrics());
     }
 
     private void members(Exchange exchange) {

@@ -1,5 +1,6 @@
 package lamplighter.edge;
 
+import lamplighter.node.Meters;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -48,7 +49,7 @@ final class Edge implements AutoCloseable {
         var changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
-        EdgeApi.gauge(node.metrics(), "connections", "Open client connections.", relay::connections);
+        new Meters(node.metrics(), "lamplighter_edge_").gauge("connections", "Open client connections.", relay::connections);
     }
 
     /** Listens before it publishes its key, so that a second start on a taken port leaves the first undisturbed. */

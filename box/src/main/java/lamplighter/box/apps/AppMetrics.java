@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import lamplighter.node.Meters;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -21,34 +22,21 @@ public final class AppMetrics {
     private final Counter commits;
 
     public AppMetrics(PrometheusRegistry registry) {
-        requests = counter(registry, "requests", "Requests that the gate admitted.");
-        refusals = counter(registry, "refusals", "Requests that no app saw.", "reason");
-        failures = counter(registry, "request_failures", "Requests that an app may have seen, unanswered.", "status");
-        wakes = counter(registry, "wakes", "Apps woken.");
-        crashes = counter(registry, "app_failures", "Apps that crashed or never listened.");
-        moves = counter(registry, "moves", "Slots that left this box: handed over, or lost.", "kind");
-        commits = counter(registry, "commits", "Commits through the state API.", "outcome");
+        var meters = new Meters(registry, "lamplighter_");
+        requests = meters.counter("requests", "Requests that the gate admitted.");
+        refusals = meters.counter("refusals", "Requests that no app saw.", "reason");
+        failures = meters.counter("request_failures", "Requests that an app may have seen, unanswered.", "status");
+        wakes = meters.counter("wakes", "Apps woken.");
+        crashes = meters.counter("app_failures", "Apps that crashed or never listened.");
+        moves = meters.counter("moves", "Slots that left this box: handed over, or lost.", "kind");
+        commits = meters.counter("commits", "Commits through the state API.", "outcome");
         inFlight = Gauge.builder()
                 .name("lamplighter_requests_in_flight")
                 .help("Admitted requests and streams that have not ended.")
                 .withoutExemplars()
                 .register(registry);
-        wakeTime = Histogram.builder()
-                .name("lamplighter_wake_seconds")
-                .help("From an app's first request until it listens.")
-                .classicOnly()
-                .classicUpperBounds(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
-                .withoutExemplars()
-                .register(registry);
-    }
-
-    private static Counter counter(PrometheusRegistry registry, String name, String help, String... labels) {
-        return Counter.builder()
-                .name("lamplighter_" + name + "_total")
-                .help(help)
-                .labelNames(labels)
-                .withoutExemplars()
-                .register(registry);
+        wakeTime = meters.seconds("wake", "From an app's first request until it listens.",
+                new double[] {0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10});
     }
 
     void admitted(int nowInFlight) {

@@ -1,5 +1,6 @@
 package lamplighter.edge.admin;
 
+import lamplighter.node.Meters;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -60,38 +61,22 @@ public final class EdgeApi implements AutoCloseable {
                 .get("/", asset("status.html", "text/html"))
                 .get("/status.css", asset("status.css", "text/css"))
                 .get("/status.js", asset("status.js", "text/javascript"));
-        gauge(
-                metrics,
-                "dark_slots",
+        var meters = new Meters(metrics, "lamplighter_edge_");
+        meters.gauge("dark_slots",
                 "Slots whose hostnames this edge cannot route.",
                 () -> watch.darkness().slots());
-        gauge(
-                metrics,
-                "orphan_age_seconds",
+        meters.gauge("orphan_age_seconds",
                 "For how long the longest-dark slot has been dark at this edge.",
                 () -> Unit.nanosToSeconds(watch.darkness().oldest().toNanos()));
-        gauge(
-                metrics,
-                "boxes",
+        meters.gauge("boxes",
                 "Boxes in this edge's roster.",
                 () -> fleet.roster().members().size());
-        gauge(
-                metrics,
-                "silent_boxes",
+        meters.gauge("silent_boxes",
                 "Boxes in the roster of which this edge has no current word.",
                 () -> (double) fleet.roster().members().stream()
                         .filter(member -> !fleet.hears(member))
                         .count());
         views.execute(this::sweep);
-    }
-
-    /** Registers {@code lamplighter_edge_NAME}. */
-    public static void gauge(PrometheusRegistry metrics, String name, String help, DoubleSupplier value) {
-        GaugeWithCallback.builder()
-                .name("lamplighter_edge_" + name)
-                .help(help)
-                .callback(report -> report.call(value.getAsDouble()))
-                .register(metrics);
     }
 
     private void sweep() {

@@ -1,5 +1,6 @@
 package lamplighter.edge.proxy;
 
+import lamplighter.node.Meters;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -18,39 +19,18 @@ final class ProxyMetrics {
     private final Histogram holds;
 
     ProxyMetrics(PrometheusRegistry registry, WaitingRoom room) {
-        requests = counter("requests", "Well-formed requests received.").register(registry);
-        refusals = counter("refusals", "Requests refused without reaching an app.")
-                .labelNames("reason")
-                .register(registry);
-        failures = counter("failures", "Requests that this edge ended after an app may have seen them.")
-                .labelNames("status")
-                .register(registry);
-        reroutes = counter("reroutes", "Requests routed again because a box refused them or took no connection.")
-                .register(registry);
-        holds = Histogram.builder()
-                .name("lamplighter_edge_hold_seconds")
-                .help("How long each held request waited.")
-                .classicOnly()
-                .classicUpperBounds(0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25)
-                .withoutExemplars()
-                .register(registry);
-        GaugeWithCallback.builder()
-                .name("lamplighter_edge_held_requests")
-                .help("Requests waiting for a route.")
-                .callback(report -> report.call(room.seated()))
-                .register(registry);
+        var meters = new Meters(registry, "lamplighter_edge_");
+        requests = meters.counter("requests", "Well-formed requests received.");
+        refusals = meters.counter("refusals", "Requests refused without reaching an app.", "reason");
+        failures = meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status");
+        reroutes = meters.counter("reroutes", "Requests routed again because a box refused them or took no connection.");
+        holds = meters.seconds("hold", "How long each held request waited.", new double[] {0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25});
+        meters.gauge("held_requests", "Requests waiting for a route.", room::seated);
         for (Refusal refusal : Refusal.values()) {
             refusals.initLabelValues(refusal.text());
         }
         List.of(Answers.OVERLOADED, Answers.UNREACHABLE).forEach(refusals::initLabelValues);
         List.of("502", "504").forEach(failures::initLabelValues);
-    }
-
-    private static Counter.Builder counter(String name, String help) {
-        return Counter.builder()
-                .name("lamplighter_edge_" + name + "_total")
-                .help(help)
-                .withoutExemplars();
     }
 
     void received() {
