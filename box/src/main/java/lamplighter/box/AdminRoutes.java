@@ -1,17 +1,16 @@
 package lamplighter.box;
 
-import lamplighter.node.Meters;
 import static java.util.stream.Collectors.toMap;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
 import lamplighter.box.apps.HostedApps;
+import lamplighter.node.Meters;
 import lamplighter.node.Node;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Exchange;
+import lamplighter.node.admin.Members;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.box.Box;
 import lamplighter.protocol.catalog.Row;
@@ -32,10 +31,6 @@ final class AdminRoutes {
     private WeakReference<Rendered> members = new WeakReference<>(null);
 
     private record Rendered(Roster roster, byte[] json) {}
-
-    record Members(long epoch, List<Member> members) {}
-
-    record Member(String box, String incarnation, String pool, String state) {}
 
     record Hostnames(List<Served> hostnames) {}
 
@@ -68,14 +63,7 @@ final class AdminRoutes {
         Roster roster = box.roster();
         Rendered rendered = members.get();
         if (rendered == null || rendered.roster().epoch() != roster.epoch()) {
-            List<Member> list = roster.members().stream()
-                    .map(m -> new Member(
-                            m.box(),
-                            m.incarnation(),
-                            m.profile().pool(),
-                            m.state().text()))
-                    .toList();
-            rendered = new Rendered(roster, Json.encode(new Members(roster.epoch(), list)));
+            rendered = new Rendered(roster, Json.encode(Members.of(roster)));
             members = new WeakReference<>(rendered);
         }
         exchange.reply(200, JSON, rendered.json());

@@ -1,6 +1,5 @@
 package lamplighter.edge;
 
-import lamplighter.node.Meters;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import lamplighter.edge.admin.EdgeApi;
 import lamplighter.edge.proxy.Proxy;
+import lamplighter.node.Meters;
 import lamplighter.node.Node;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.Context;
@@ -49,7 +49,8 @@ final class Edge implements AutoCloseable {
         var changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
-        new Meters(node.metrics(), "lamplighter_edge_").gauge("connections", "Open client connections.", relay::connections);
+        new Meters(node.metrics(), "lamplighter_edge_")
+                .gauge("connections", "Open client connections.", relay::connections);
     }
 
     /** Listens before it publishes its key, so that a second start on a taken port leaves the first undisturbed. */

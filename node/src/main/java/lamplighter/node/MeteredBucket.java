@@ -26,8 +26,11 @@ final class MeteredBucket implements Bucket {
         this.bucket = bucket;
         var meters = new Meters(registry, "lamplighter_bucket_");
         requests = meters.counter("requests", "Calls to the bucket, by kind and outcome.", "kind", "outcome");
-        latency = meters.seconds("request", "How long calls to the bucket took, failed ones included.",
-                new double[] {0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5}, "kind");
+        latency = meters.seconds(
+                "request",
+                "How long calls to the bucket took, failed ones included.",
+                new double[] {0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5},
+                "kind");
         // Starting at zero, so that an alert sees the first failure.
         for (String kind : List.of("get", "put", "list", "delete")) {
             for (Failure.Kind failure : Failure.Kind.values()) {

@@ -1,12 +1,12 @@
 package lamplighter.box.apps;
 
-import lamplighter.node.Meters;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Locale;
+import lamplighter.node.Meters;
 import lamplighter.protocol.ownership.Tenure;
 
 /** What happens to a box's requests and apps. No metric has a label for the app or the hostname. */
@@ -35,8 +35,9 @@ public final class AppMetrics {
                 .help("Admitted requests and streams that have not ended.")
                 .withoutExemplars()
                 .register(registry);
-        wakeTime = meters.seconds("wake", "From an app's first request until it listens.",
-                new double[] {0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10});
+        wakeTime = meters.seconds("wake", "From an app's first request until it listens.", new double[] {
+            0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10
+        });
     }
 
     void admitted(int nowInFlight) {

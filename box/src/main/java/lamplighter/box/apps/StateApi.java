@@ -15,10 +15,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -30,7 +27,6 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -38,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import lamplighter.node.HostPort;
+import lamplighter.node.Listening;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.transport.net.EventLoops;
@@ -68,25 +65,10 @@ public final class StateApi {
     /** Listens. Not from the loop. */
     public StateApi(HostPort address, EventLoop loop, AppMetrics metrics) throws IOException {
         this.metrics = metrics;
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loop)
-                .channelFactory(EventLoops.listeners())
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        accept(channel);
-                    }
-                })
-                .bind(address.resolve())
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on --state-listen " + address + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
-        }
-        int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+        var server = new ServerBootstrap().group(loop).channelFactory(EventLoops.listeners());
+        int port = Listening.open(server, address.resolve(), "--state-listen " + address, this::accept)
+                .address()
+                .getPort();
         url = "http://" + new HostPort(address.host(), port) + PATH;
     }
 

@@ -14,6 +14,7 @@ import lamplighter.box.process.Runner;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
+import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,7 +139,7 @@ final class GuardedApps implements Runner.Listener {
             running.add(run.id());
             runner.start(run);
         } else if (!running.isEmpty()) {
-            nextCheck = scheduler.after(left.compareTo(LONGEST_WAIT) < 0 ? left : LONGEST_WAIT, this::enforce);
+            nextCheck = scheduler.after(Spans.min(left, LONGEST_WAIT), this::enforce);
         }
     }
 }

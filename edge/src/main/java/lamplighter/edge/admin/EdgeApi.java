@@ -1,9 +1,7 @@
 package lamplighter.edge.admin;
 
-import lamplighter.node.Meters;
 import static java.util.Objects.requireNonNull;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.IOException;
@@ -15,7 +13,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
+import lamplighter.node.Meters;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Exchange;
 import lamplighter.protocol.link.EdgeProfile;
@@ -62,16 +60,20 @@ public final class EdgeApi implements AutoCloseable {
                 .get("/status.css", asset("status.css", "text/css"))
                 .get("/status.js", asset("status.js", "text/javascript"));
         var meters = new Meters(metrics, "lamplighter_edge_");
-        meters.gauge("dark_slots",
+        meters.gauge(
+                "dark_slots",
                 "Slots whose hostnames this edge cannot route.",
                 () -> watch.darkness().slots());
-        meters.gauge("orphan_age_seconds",
+        meters.gauge(
+                "orphan_age_seconds",
                 "For how long the longest-dark slot has been dark at this edge.",
                 () -> Unit.nanosToSeconds(watch.darkness().oldest().toNanos()));
-        meters.gauge("boxes",
+        meters.gauge(
+                "boxes",
                 "Boxes in this edge's roster.",
                 () -> fleet.roster().members().size());
-        meters.gauge("silent_boxes",
+        meters.gauge(
+                "silent_boxes",
                 "Boxes in the roster of which this edge has no current word.",
                 () -> (double) fleet.roster().members().stream()
                         .filter(member -> !fleet.hears(member))

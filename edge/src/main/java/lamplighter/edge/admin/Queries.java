@@ -6,17 +6,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import lamplighter.node.admin.Exchange;
+import lamplighter.node.admin.Members;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.roster.Roster;
 
 /** The API's questions about members and hostnames, all answered from memory. */
 final class Queries {
     private static final int MATCHES = 20;
-
-    private record Members(long epoch, List<Entry> members) {}
-
-    private record Entry(String box, String incarnation, String pool, String state) {}
 
     private record Matches(List<Map<String, Object>> hostnames, boolean more) {}
 
@@ -27,15 +23,7 @@ final class Queries {
     }
 
     void members(Exchange exchange) {
-        Roster roster = fleet.roster();
-        List<Entry> entries = roster.members().stream()
-                .map(member -> new Entry(
-                        member.box(),
-                        member.incarnation(),
-                        member.profile().pool(),
-                        member.state().text()))
-                .toList();
-        exchange.json(200, new Members(roster.epoch(), entries));
+        exchange.json(200, Members.of(fleet.roster()));
     }
 
     void hostname(Exchange exchange) {

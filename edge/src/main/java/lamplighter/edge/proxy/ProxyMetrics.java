@@ -1,12 +1,11 @@
 package lamplighter.edge.proxy;
 
-import lamplighter.node.Meters;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
+import lamplighter.node.Meters;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.transport.http.Answers;
 
@@ -22,9 +21,12 @@ final class ProxyMetrics {
         var meters = new Meters(registry, "lamplighter_edge_");
         requests = meters.counter("requests", "Well-formed requests received.");
         refusals = meters.counter("refusals", "Requests refused without reaching an app.", "reason");
-        failures = meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status");
-        reroutes = meters.counter("reroutes", "Requests routed again because a box refused them or took no connection.");
-        holds = meters.seconds("hold", "How long each held request waited.", new double[] {0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25});
+        failures =
+                meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status");
+        reroutes =
+                meters.counter("reroutes", "Requests routed again because a box refused them or took no connection.");
+        holds = meters.seconds(
+                "hold", "How long each held request waited.", new double[] {0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25});
         meters.gauge("held_requests", "Requests waiting for a route.", room::seated);
         for (Refusal refusal : Refusal.values()) {
             refusals.initLabelValues(refusal.text());

@@ -4,8 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -14,7 +13,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -34,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.node.HostPort;
+import lamplighter.node.Listening;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,35 +93,20 @@ public final class AdminServer implements AutoCloseable {
 
     /** Listens, and says where. */
     public HostPort start() throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
+        var server = new ServerBootstrap()
                 .group(THREAD)
                 .channel(NioServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(
                         ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)))
                 .childOption(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
-                        new WriteBufferWaterMark(Limits.STREAM_BACKLOG_BYTES, Limits.STREAM_BACKLOG_BYTES))
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        accept(channel);
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on --admin " + HostPort.of(address) + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
-        }
-        channels.add(bound.channel());
-        return new HostPort(
-                address.getHostString(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
+                        new WriteBufferWaterMark(Limits.STREAM_BACKLOG_BYTES, Limits.STREAM_BACKLOG_BYTES));
+        var port = Listening.open(server, address, "--admin " + HostPort.of(address), this::accept);
+        channels.add(port.channel());
+        return new HostPort(address.getHostString(), port.address().getPort());
     }
 
-    private void accept(SocketChannel channel) {
+    private void accept(Channel channel) {
         // The group also holds the listener.
         if (channels.size() > limits.connections()) {
             var _ = channel.close();

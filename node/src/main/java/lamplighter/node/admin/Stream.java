@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.codec.http.LastHttpContent;
 
 /** An endless answer, for any thread. A reader that falls {@link Limits#STREAM_BACKLOG_BYTES} behind is cut off. */
 public final class Stream {

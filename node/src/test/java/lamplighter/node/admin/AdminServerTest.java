@@ -1,13 +1,13 @@
 package lamplighter.node.admin;
 
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -149,7 +149,11 @@ class AdminServerTest {
         try (var socket = send("GET /stream HTTP/1.1\r\n\r\n")) {
             assertThat(stream.join().send("change")).isTrue();
             var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-            assertThat(reader.lines().dropWhile(line -> !line.isEmpty()).limit(3).toList()).containsExactly("", "6", "change");
+            assertThat(reader.lines()
+                            .dropWhile(line -> !line.isEmpty())
+                            .limit(3)
+                            .toList())
+                    .containsExactly("", "6", "change");
         }
     }
 

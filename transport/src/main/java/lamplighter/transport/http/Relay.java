@@ -3,8 +3,6 @@ package lamplighter.transport.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -17,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
+import lamplighter.node.HostPort;
+import lamplighter.node.Listening;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
@@ -67,36 +67,21 @@ public final class Relay implements AutoCloseable {
 
     /** Gives each accepted connection to the caller, on its event loop, to {@link #serve} or to use otherwise. */
     public InetSocketAddress listen(InetSocketAddress address, Consumer<Channel> accepted) throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
+        var server = new ServerBootstrap()
                 .group(group)
                 .channelFactory(EventLoops.listeners())
-                .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES))
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-                        if (connections.incrementAndGet() > limits.connections() + OVERFLOW) {
-                            Sockets.closeNow(channel);
-                        } else {
-                            accepted.accept(channel);
-                        }
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on %s:%d: %s"
-                            .formatted(
-                                    address.getHostString(),
-                                    address.getPort(),
-                                    bound.cause().getMessage()),
-                    bound.cause());
-        }
-        listener = bound.channel();
-        return (InetSocketAddress) bound.channel().localAddress();
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES));
+        var port = Listening.open(server, address, HostPort.of(address).toString(), channel -> {
+            var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+            if (connections.incrementAndGet() > limits.connections() + OVERFLOW) {
+                Sockets.closeNow(channel);
+            } else {
+                accepted.accept(channel);
+            }
+        });
+        listener = port.channel();
+        return port.address();
     }
 
     /** Takes requests from an open connection. On its event loop only. */

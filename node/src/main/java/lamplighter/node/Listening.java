@@ -1,0 +1,42 @@
+package lamplighter.node;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** An open port. */
+public record Listening(Channel channel) {
+    /**
+     * Blocks, so it is not for an event loop.
+     *
+     * @param name what an error calls the port
+     * @param accepted is given each connection, on its event loop
+     */
+    public static Listening open(
+            ServerBootstrap server, InetSocketAddress address, String name, Consumer<Channel> accepted)
+            throws IOException {
+        ChannelFuture bound = server.option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel connection) {
+                        accepted.accept(connection);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + name + ": " + bound.cause().getMessage(), bound.cause());
+        }
+        return new Listening(bound.channel());
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) channel.localAddress();
+    }
+}

@@ -1,0 +1,21 @@
+package lamplighter.node.admin;
+
+import java.util.List;
+import lamplighter.protocol.roster.Roster;
+
+/** {@code GET /v1/members}, on a box and on an edge: the node's own view of the fleet. */
+public record Members(long epoch, List<Entry> members) {
+    public record Entry(String box, String incarnation, String pool, String state) {}
+
+    public static Members of(Roster roster) {
+        return new Members(
+                roster.epoch(),
+                roster.members().stream()
+                        .map(member -> new Entry(
+                                member.box(),
+                                member.incarnation(),
+                                member.profile().pool(),
+                                member.state().text()))
+                        .toList());
+    }
+}
