@@ -69,9 +69,9 @@ final class Registrar {
         lastJoin = context.now();
     }
 
-    /** Whether the last write of the roster was this warden's. */
-    boolean wroteLast() {
-        return requireNonNull(follower.head()).writes().getLast().equals(lastWrite);
+    /** Whether this warden acts at once: it ranks first, or the last write of the roster was its own. */
+    boolean leads(int rank) {
+        return rank == 0 || requireNonNull(follower.head()).writes().getLast().equals(lastWrite);
     }
 
     /** @param rank this warden's, from 0; those behind the first leave it time to act */
@@ -81,7 +81,7 @@ final class Registrar {
         if (writing || context.now().isBefore(nextWrite)) {
             return;
         }
-        boolean leading = rank == 0 || wroteLast();
+        boolean leading = leads(rank);
         Change change = census.take(roster);
         boolean placementDue = context.elapsed(placedAt, PLACEMENT_PERIOD)
                 && (leading || context.elapsed(epochSince, Duration.ofSeconds(rank)));

@@ -55,10 +55,6 @@ final class Shift {
         reviewSoon();
     }
 
-    boolean wroteLast() {
-        return registrar.wroteLast();
-    }
-
     void end() {
         scope.close();
     }
@@ -71,7 +67,7 @@ final class Shift {
     }
 
     private boolean leads() {
-        return rank == 0 || wroteLast();
+        return registrar.leads(rank);
     }
 
     private void sweep() {
