@@ -9,6 +9,11 @@
   <artifactId>lamplighter-cli</artifactId>
   <description>The lamplighter command.</description>
 
+  <properties>
+    <!-- JVMs that run end-to-end tests at once: one for every four cores, and at least one. -->
+    <e2e.forks>0.25C</e2e.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>lamplighter</groupId>
@@ -99,6 +104,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <forkCount>${e2e.forks}</forkCount>
           <systemPropertyVariables>
             <jdk.httpclient.allowRestrictedHeaders>host</jdk.httpclient.allowRestrictedHeaders>
             <!-- Only for tests that ask for it: those that mostly wait for leases to run out. -->

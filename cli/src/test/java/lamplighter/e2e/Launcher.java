@@ -4,38 +4,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Starts {@code bin/lamplighter} with static keys, and with none of the developer's own settings. */
 public record Launcher(Path dir, Map<String, String> variables) {
     private static final ObjectMapper JSON = new ObjectMapper();
-
-    /** Below the ephemeral range, so that no outgoing connection takes a port between the probe and its use. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
 
     private static final Set<String> INHERITED =
             Set.of("LAMPLIGHTER_BUILD", "LAMPLIGHTER_AOT", "LAMPLIGHTER_JAVA_OPTS");
 
     /** As {@code host:port}. */
     public static String freeAddress() {
-        while (true) {
-            try (var probe = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.ofLiteral("127.0.0.1"))) {
-                return "127.0.0.1:" + probe.getLocalPort();
-            } catch (IOException _) {
-                // In use: try the next.
-            }
-        }
+        return "127.0.0.1:" + PortBlocks.freePort();
     }
 
     static JsonNode parse(String json) {

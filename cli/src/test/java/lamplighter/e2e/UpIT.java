@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +51,7 @@ class UpIT {
     /** The result's listener is the edge's. */
     private Daemon up(String logName) {
         Path log = dir.resolve(logName);
-        String port =
-                Integer.toString(URI.create("http://" + Launcher.freeAddress()).getPort() + 500);
+        String port = Integer.toString(PortBlocks.claim());
         Process process = new Launcher(dir, Map.of()).start(log, "up", "--boxes", "2", "--dir", "demo", "--port", port);
         var starting = new Daemon("up", process, "", "", log);
         try {
