@@ -132,8 +132,8 @@ final class Incarnation {
 
     void start() {
         apps.leaseExtended(id, LocalTick.LONG_AGO); // The guard can seal it from its first beat on.
-heart.beatSoon();
-duty.reconsider(); // Under throttling the next read of the roster is far off, and the wardens may be dead.
+        heart.beatSoon();
+        duty.reconsider(); // Under throttling the next read of the roster is far off, and the wardens may be dead.
     }
 
     void stateChanged() {
