@@ -53,7 +53,9 @@ final class Turns {
                 releases += after.member(was) == null ? 0 : 1;
             }
         }
-        int rosterReads = Math.min(moves, after.members().size());
+        // Each heir reads the roster, and beats early once it has claimed. Each death took a read and a seal.
+        int overhead = 2 * Math.min(moves, after.members().size())
+                + 2 * Math.max(0, before.members().size() - after.members().size());
         spareRate = after.timings().spareRate();
         if (gained > 0) {
             int share = Math.max(LEAST_UNDER_WAY, (int) ((long) FLEETS_MOST_UNDER_WAY * gained / moves));
@@ -61,7 +63,7 @@ final class Turns {
         }
         fleetDone = fleetDone
                 .orLater(context.now())
-                .plus(Spans.ofSeconds((REQUESTS_PER_CLAIM * moves + releases + rosterReads) / spareRate));
+                .plus(Spans.ofSeconds((REQUESTS_PER_CLAIM * moves + releases + overhead) / spareRate));
     }
 
     /** @param work is handed a callback for when its requests are over */

@@ -22,6 +22,8 @@ final class Bequests {
     /** A beat that is first seen this soon after may have been sent before. */
     private static final Duration IN_FLIGHT = Duration.ofSeconds(1);
 
+    private static final int MOST_SILENT_HEIRS = 8;
+
     private record Bequest(int heir, LocalTick at) {}
 
     private final Context context;
@@ -60,6 +62,9 @@ final class Bequests {
             }
             return over;
         });
-        return stranded;
+        // When many are late at once, the bucket is the likelier cause, and more moves would only add to its load.
+        long late =
+                stranded.stream().map(slot -> known.heirs()[slot]).distinct().count();
+        return late <= MOST_SILENT_HEIRS ? stranded : Set.of();
     }
 }
