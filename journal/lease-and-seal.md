@@ -1,0 +1,61 @@
+# The lease and the seal
+
+## Problem
+
+A box must stop before anyone replaces it, with clocks ten minutes apart and a store that stamps whole seconds. Every
+tenth of a second of margin is dark time.
+
+## One lease per box, and death as a write
+
+Renewing 40,000 hostnames every 10 s is 4,000 writes a second. One beat per box is 340 at an 8 s lease, and a quiet fleet
+measured 467 requests a second in all, with no binding written. Each beat is conditional on the last and so is the seal, so
+a late beat and a seal cannot both win. Nobody acts on a private opinion of who is alive.
+
+## How a warden knows that the lease is over
+
+| option | cost beyond the lease | weakness |
+|---|---|---|
+| Stamps with a 2 s margin | 2.6 s on average, in the timing model that preceded the code; not built | A forward step of the store's clock seals live boxes |
+| Stamps, and watching the same version for a whole lease | 0.36 s at the median and 0.91 s at p99, from last beat to seal, on separate machines | A new warden must watch from the start |
+
+We chose the watch. Its weakness is met by two backup wardens that watch all the time, and by the `Logbook` and `Glance`
+that the simulator's failures led to (see [simulation](simulation.md)). What is left: after an outage, a lease over 8 s can
+overrun the 15 s deadline by its excess.
+
+**A wrong turn.** A backward step of the store's clock blocked every seal. The first fix (9b35836) sealed on the watch alone
+once it had run 3 s over. That let a node's own clock decide. 4fffd7d moves the stamp back with the clock instead.
+
+## A resend is a new beat
+
+Resending the same bytes is simpler. But a lease counts from the first sending, so the beat that lands after a long outage
+would be spent already, and each box would need a second one at the worst moment. Each resend therefore has its own number
+and the same condition. At most one lands, and the box obeys all of them until it knows which.
+
+## What a listing can say
+
+A listing gives key, tag, stamp and size. Reading every body would be 600 gets a sweep. Marker objects beside the beats
+would not be atomic with them. So a beat is padded with spaces until its size, modulo 16, is its state. That is only a
+hint: every decision is taken on a body that was read.
+
+## Collecting old beats
+
+Autoscaling invents names for ever, and a delete cannot be conditional. Three things make deleting safe:
+
+- A beat is marked before it is deleted, and a newcomer under that name waits for the delete.
+- A very late delete can still remove a live beat. A member is then dropped only on proof that it stopped (`follows`), or
+  after the longest lease.
+- Old MinIO lets `If-Match` create a missing key, so a box that slept through its own collection could beat again. A box
+  therefore resumes after a lapse only once a later read of the roster still shows it. That costs one get per box per outage.
+
+In simulation, 50,000 names came and went and left six beats, the live ones.
+
+## Longer leases under throttling
+
+The first version stretched the lease to 20 s for 30 s after any two throttled calls. The joins of a cold start were enough,
+and the modelled p99 for deaths in the next half minute was 18 s instead of 9.2 s. Throttling must now last 2 s (a6ec965).
+
+## The default lease
+
+[Performance](../docs/performance.md#choosing-the-lease) has the curve. Through the bucket alone, the fleet rides out an
+outage of about three quarters of the lease, so 5 s needs a lease of about 7 s, and a p99 of 10 s allows 9 s at most. We took 8 s.
+Larger fleets get the shortest lease whose beats fit 36% of the budget: 12.5 s at 3,000 boxes.
