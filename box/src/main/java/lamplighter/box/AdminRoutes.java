@@ -61,6 +61,9 @@ final class AdminRoutes {
 
     private void members(Exchange exchange) {
         Roster roster = box.roster();
+        if (Members.refuseIfUnread(roster, exchange)) {
+            return;
+        }
         Rendered rendered = members.get();
         if (rendered == null || rendered.roster().epoch() != roster.epoch()) {
             rendered = new Rendered(roster, Json.encode(Members.of(roster)));

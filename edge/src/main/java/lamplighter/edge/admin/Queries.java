@@ -23,7 +23,9 @@ final class Queries {
     }
 
     void members(Exchange exchange) {
-        exchange.json(200, Members.of(fleet.roster()));
+        if (!Members.refuseIfUnread(fleet.roster(), exchange)) {
+            exchange.json(200, Members.of(fleet.roster()));
+        }
     }
 
     void hostname(Exchange exchange) {

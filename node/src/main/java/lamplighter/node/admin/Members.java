@@ -7,6 +7,14 @@ import lamplighter.protocol.roster.Roster;
 public record Members(long epoch, List<Entry> members) {
     public record Entry(String box, String incarnation, String pool, String state) {}
 
+    /** Answers 503 for a node that has read no roster yet, since an empty list would declare every box dead. */
+    public static boolean refuseIfUnread(Roster roster, Exchange exchange) {
+        if (roster.epoch() == 0) {
+            exchange.error(503, "this node has not read the roster yet");
+        }
+        return roster.epoch() == 0;
+    }
+
     public static Members of(Roster roster) {
         return new Members(
                 roster.epoch(),
