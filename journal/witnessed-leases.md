@@ -3,7 +3,7 @@
 ## Problem
 
 Through the bucket alone, the outage that the fleet rides out is shorter than the lease, and failover is longer. A 4 s lease
-measured a p99 of 5.4 s, but it rides out only 3 s and needs 800 requests a second.
+measured a p99 of 5.4 s, but it rides out only 2 s and needs 800 requests a second.
 
 ## Options
 
