@@ -61,6 +61,7 @@ public final class Heart {
     private final String incarnation;
     private final Body body;
     private final Grace grace = new Grace();
+    private final LocalTick born;
 
     private @Nullable ETag tag;
     private long sequence;
@@ -87,6 +88,7 @@ public final class Heart {
         this.incarnation = incarnation;
         this.tag = replaces;
         this.body = body;
+        born = context.now();
     }
 
     /** Beats as soon as it can, because the beat has something new to say. */
@@ -158,6 +160,13 @@ public final class Heart {
 
         long sent = ++sequence;
         Beat beat = body.compose(sent);
+        if (beat.admitted() == 0 && context.elapsed(born.orLater(acknowledged.sent()), Timings.LONGEST_LEASE)) {
+            // It may have been sealed and collected unawares. On a store whose If-Match creates a missing key, this
+            // beat
+            // would land and look like a newcomer's. It holds nothing, so starting anew costs nothing.
+            body.stopped("it was silent for a whole lease while joining");
+            return;
+        }
         var terms = new Terms(context.now(), beat.lease(), beat.witness());
         unsettled.put(sent, terms);
         if (unsettled.size() > UNSETTLED_KEPT) {
