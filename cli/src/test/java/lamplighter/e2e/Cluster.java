@@ -139,6 +139,10 @@ public final class Cluster implements AutoCloseable {
     @Override
     public void close() {
         daemons.forEach(Daemon::powerOff);
+        // An app's daemonized child is no node's descendant, and its guard is gone. It runs from this folder.
+        ProcessHandle.allProcesses()
+                .filter(process -> process.info().commandLine().orElse("").contains(dir + "/"))
+                .forEach(ProcessHandle::destroyForcibly);
     }
 
     private Daemon node(String role, String name, String... flags) {
