@@ -148,6 +148,8 @@ class EdgeIT {
         List<SocketChannel> clients = new ArrayList<>();
         try {
             edge.awaitListening();
+            // The port opens a moment before that line is logged.
+            await().atMost(Cluster.PATIENCE).until(() -> edge.log().contains("listens on"));
             assertThat(edge.log()).contains("up to 256 connections");
             String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nCookie: " + "c".repeat(30_000) + "\r\n";
             List<String> framings =
