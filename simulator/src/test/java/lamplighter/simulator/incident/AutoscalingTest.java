@@ -55,6 +55,24 @@ class AutoscalingTest extends Incident {
     }
 
     @Test
+    void aJoinerThatSleptThroughTheCollectionOfItsBeatComesBackAsAnotherIncarnation() {
+        open(4, 1);
+        BoxMachine joiner = yard.addBox("dc", 1);
+        joiner.start();
+        runUntil(() -> yard.store().shelf().peek(Beat.key(joiner.name())) != null);
+        Life life = lifeOf(joiner);
+
+        joiner.pause(seconds(190));
+        runFor(189);
+        assertThat(yard.store().shelf().peek(Beat.key(joiner.name()))).isNull();
+        joiner.uplink().delayReplies("get roster", seconds(5), seconds(6));
+        runFor(30);
+
+        assertThat(isMember(life)).isFalse();
+        assertThat(isMember(lifeOf(joiner))).isTrue();
+    }
+
+    @Test
     void aDeleteThatLandsOnALiveBeatCostsARestartAndNothingElse() {
         open(4, 1);
         BoxMachine box = owner();
