@@ -91,6 +91,9 @@ public record Daemon(String name, Process process, String listen, String admin, 
 
     /** Ends it with its guard and apps, all frozen first so that none sees another go. */
     public void powerOff() {
+        if (!process.isAlive()) {
+            return; // descendants() and onExit() go by its id alone, which may be another process's by now.
+        }
         List<ProcessHandle> family = Stream.concat(Stream.of(process.toHandle()), process.descendants())
                 .filter(ProcessHandle::isAlive)
                 .toList();
