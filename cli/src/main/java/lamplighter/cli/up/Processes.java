@@ -126,6 +126,7 @@ final class Processes implements AutoCloseable {
     private static void stopAll(List<Process> processes) {
         // A box's guard is its child, and ends after it.
         List<ProcessHandle> family = processes.stream()
+                .filter(Process::isAlive) // A dead one's id may be a stranger's by now.
                 .flatMap(process -> Stream.concat(Stream.of(process.toHandle()), process.descendants()))
                 .toList();
         processes.forEach(Process::destroy);
