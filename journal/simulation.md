@@ -46,5 +46,9 @@ None broke safety. The first 1,000 seeds had 22 missed deadlines.
 
 - Seeds 20,001 to 25,000 took 241 s on three cores. One missed the deadline after an outage, for a lone survivor with 20 s
   leases. Every counter but `BUCKET_REJECTED` was reached.
+- Seeds 100,001 to 200,002 at 3304b94 had 15 failures. Two were new, and broke rule 5: on a store whose `If-Match` creates, a joiner
+  that slept through its seal and collection was admitted again. It held nothing, so nothing was served twice. d82b59d makes it start anew.
+- Seeds 100,001 to 200,000 at d82b59d had 14: ten missed the 45 s or the after-outage deadline, one the 60 s, and in three `recover` was still
+  running. In the one of those that we traced, admitted beats kept reappearing, and each cost another wait. The eleven were not traced.
 - Of four seeds at the reference size, one missed 60 s, after five losses of a pool in 55 s and a throttle.
 - After 50,000 box names, at five a second, the bucket held the six live beats. One orphan took 62 s on the way.

@@ -1,0 +1,41 @@
+# The baseline
+
+The baseline is commit **5232892**: one lease per box, death by seal, a roster, and one conditionally written object per app.
+It already has the wardens' watch, recorded heirs and the boxes' word, so it is no straw man: later work changed the layout,
+the pacing and the behaviour under overload, and hardly the single death.
+
+## Method
+
+`scenarios/deaths-then-pool.json` on an otherwise idle 32-core AMD EPYC machine, with 600 agents and 600 guards as processes. The baseline (B)
+and b1653f1 (C) ran alternately, on fresh seeds, both measured by C's drill. These are all the runs. Times are in seconds.
+
+| | B1 | C1 | B2 | C2 | B3 | C3 |
+|---|---|---|---|---|---|---|
+| 100 silent deaths, dark p50 | 7.97 | 7.81 | 8.12 | 7.79 | 7.91 | 7.96 |
+| p99 | 9.08 | 8.89 | 9.04 | 8.82 | 8.99 | 9.01 |
+| longest | 22.5 | 16.9 | 16.8 | 15.9 | 17.0 | 16.8 |
+| A pool of 200, all rebound | 21.5 | 14.3 | 22.1 | 13.7 | 21.5 | 13.5 |
+| Cold start | 81.4 | 31.9 | 81.4 | 32.3 | 81.8 | 32.4 |
+| New edge | 5.3 | 4.8 | 3.7 | 4.9 | 5.0 | 4.9 |
+| Fullest box | 1.005 | 1.185 | 1.005 | 1.185 | 1.005 | 1.185 |
+| Bucket requests a second during the deaths | 643 | 529 | 663 | 534 | 651 | 527 |
+| Agent and guard, MB | 99 | 97 | 99 | 97 | 99 | 97 |
+| Claims lost, healthy boxes sealed, promises broken | 0 | 0 | 0 | 0 | 0 | 0 |
+
+In C1 the drill once fell 1.7 s behind its schedule. The single-death p99s overlap, so no gain is claimed there.
+A quiet run of the same layout (782c480) took 467 requests a second and moved nothing. The baseline was not run through
+outages, brown-outs or deploys at this size.
+
+## Where a silent death's time goes
+
+On separate machines, at 8499e60, in seconds:
+
+| step | median | p99 | what bounds it |
+|---|---|---|---|
+| Last beat to seal | 8.36 | 8.91 | The lease, a listing every 0.25 s, a read and a write |
+| Seal to roster | 0.13 | 0.29 | One write |
+| Roster to claim | 0.29 | 0.52 | The edge's read, its hint, the heir's read of the roster and of the binding, and one write |
+| Claim to first success | 0.12 | 0.27 | The box's word, and probes that are 0.1 s apart |
+
+The p99 is 1.1 s beyond the lease. What is left is seven bucket calls in a row. The tail beyond p99 was heirs that had died
+unnoticed: see [the roster](roster-and-placement.md).
