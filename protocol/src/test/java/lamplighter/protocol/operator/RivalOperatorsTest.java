@@ -21,6 +21,7 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.catalog.SlotRows;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.ownership.Tenure;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -60,6 +61,11 @@ class RivalOperatorsTest {
         assertThat(desk.status().roster().slots()).isEqualTo(slots.size());
     }
 
+    @Example
+    void aRivalThatIsKilledLateLeavesTheHostnameToTheLastOperator() {
+        aHostnameThatRivalsFightOverNeverFallsOrHasTwoApps(-3020545100L);
+    }
+
     @Property(tries = 25)
     void aHostnameThatRivalsFightOverNeverFallsOrHasTwoApps(@ForAll long seed) {
         var desk = new Desk(seed, 8);
@@ -73,8 +79,10 @@ class RivalOperatorsTest {
         Row served = null;
         long highest = 0;
 
-        for (int step = 0; step < 1500; step++) {
-            if (step % 100 == 0) {
+        // The last rival starts at 21 s and is dead by 29 s. One that outlived the loop could take the name from
+        // "last".
+        for (int step = 0; step < 2000; step++) {
+            if (step % 100 == 0 && step < 1500) {
                 Bench.Machine rival = bench.machine("rival");
                 var _ = new HostChanges(rival.context())
                         .add(List.of(new Assignment("shop.example", "app" + dice.nextInt(3))), true, Progress.NONE);
