@@ -164,9 +164,18 @@ class AdminServerTest {
             int sent = 0;
             while (sent < 1000 && stream.join().send("x".repeat(64 << 10))) {
                 sent++;
+                awaitServersThread();
             }
+            awaitServersThread();
             assertThat(sent).isLessThan(1000);
             assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(sent * (64 << 10));
+        }
+    }
+
+    /** The server has one thread, so once it answers, it has carried out every earlier write and close. */
+    private void awaitServersThread() throws IOException {
+        try (var socket = send("GET /healthz HTTP/1.1\r\n\r\n")) {
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
         }
     }
 
