@@ -44,5 +44,6 @@ separate machines. The cost is edges × boxes connections, and a new edge must o
 - **Heirs that were already dead.** With a death every second, about 1% of orphans went to a box that had died unnoticed,
   and waited a second lease. Overdue boxes were skipped from the start, which was not enough. An orphan now passes on when its heir
   is overdue and has not beaten since (6257cc4). In the model the slowest rebinding fell from 15.7 s to 12.0 s.
-- **That rule then misfired** when throttling made many heirs late at once: 8,137 moves for about 5,500 orphans at 1,500 boxes. It now
-  applies to at most eight heirs at a time.
+- **Too many moves under throttling.** At 1,500 boxes the model made 8,137 moves for about 5,500 orphans. We guessed that this rule
+  was passing over heirs that were only late, limited it to eight heirs at a time, and slowed the claims (a71de5b). That left 6,697, so the
+  guess explains part of it at best.
