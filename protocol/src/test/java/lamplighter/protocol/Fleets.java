@@ -73,6 +73,9 @@ public final class Fleets {
     }
 
     public static long load(Roster roster, int number) {
-        return IntStream.of(roster.heirs()).filter(heir -> heir == number).count();
+        return IntStream.range(0, roster.slots())
+                .map(roster::heirNumber)
+                .filter(heir -> heir == number)
+                .count();
     }
 }

@@ -125,7 +125,7 @@ class FormatTest {
         assertThat(Hashes.mix(0)).isEqualTo(0xe220a8397b1dcdafL); // The first output of SplitMix64 from seed 0.
         assertThat(Rendezvous.score(12, Hashes.of("box-1"))).isEqualTo(-5151629827238516021L);
         assertThat(Beat.Load.digestOf(0)).isEqualTo(0xe220a8);
-        assertThat(Fleets.placed(4, 12).heirs()).containsExactly(4, 1, 2, 2, 3, 2, 3, 4, 3, 4, 1, 1);
+        assertThat(Fleets.placed(4, 12).heirs().toArray()).containsExactly(4, 1, 2, 2, 3, 2, 3, 4, 3, 4, 1, 1);
         assertThat(Wardens.of(Fleets.placed(9, 0)).stream().map(Member::number)).containsExactly(5, 7, 6);
     }
 

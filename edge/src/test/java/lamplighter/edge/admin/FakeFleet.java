@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,6 +18,7 @@ import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.SlotTable;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.Router.Holder;
 import lamplighter.protocol.time.StoreTime;
@@ -65,8 +65,8 @@ final class FakeFleet implements Fleet {
                 null,
                 slots,
                 List.copyOf(members),
-                new int[slots],
-                new TreeMap<>(),
+                SlotTable.of(new long[slots]),
+                SlotTable.EMPTY,
                 new TreeSet<>(),
                 List.copyOf(departures));
     }

@@ -96,7 +96,7 @@ final class Survey {
             return Standing.dark("it has only just been added", null);
         }
         Standing read = byBinding.get(slot);
-        return read != null ? read : byMatchingHeir.get(roster.heirs()[slot]);
+        return read != null ? read : byMatchingHeir.get(roster.heirNumber(slot));
     }
 
     Roster roster() {
@@ -151,7 +151,7 @@ final class Survey {
         byMatchingHeir.clear();
         var due = new HashMap<Integer, Long>();
         for (int slot = 0; slot < roster.slots(); slot++) {
-            due.merge(roster.heirs()[slot], Beat.Load.digestOf(slot), Long::sum);
+            due.merge(roster.heirNumber(slot), Beat.Load.digestOf(slot), Long::sum);
         }
         for (Member member : roster.members()) {
             Beats.Stored stored = beats.get(member.box());
@@ -180,7 +180,7 @@ final class Survey {
                                 : Standing.ownedBy(member, beats.get(member.box()))))
                 .orElseGet(() -> Standing.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
         byBinding.put(slot, standing);
-        if (standing.server() == null || standing.server().number() != newer.heirs()[slot]) {
+        if (standing.server() == null || standing.server().number() != newer.heirNumber(slot)) {
             moving++;
         }
     }

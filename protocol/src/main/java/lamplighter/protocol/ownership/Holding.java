@@ -124,7 +124,7 @@ public final class Holding implements Tenure {
             return;
         }
         pause.cancel();
-        if (estate.roster().touched().getOrDefault(slot(), 0L) > readUnderEpoch) {
+        if (estate.roster().touchedIn(slot()) > readUnderEpoch) {
             reread();
         } else if (commits.isEmpty()) {
             if (phase.compareTo(Phase.STOPPED) >= 0) {

@@ -101,16 +101,12 @@ public final class Holdings {
 
     public void reconcile() {
         Roster roster = follower.roster();
-        turns.rosterMoved(reconciled, roster, self.number());
+        List<Roster.Move> moves = roster.movesSince(reconciled);
+        turns.rosterMoved(reconciled, roster, moves, self.number());
         reconciled = roster;
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);
-        int[] heirs = roster.heirs();
-        for (int slot = 0; slot < heirs.length; slot++) {
-            if (heirs[slot] == self.number()) {
-                claimIfDue(slot);
-            }
-        }
+        moves.forEach(move -> claimIfDue(move.slot()));
     }
 
     /** The lease runs again. */
@@ -214,8 +210,7 @@ public final class Holdings {
 
         @Override
         public boolean shouldHold(int slot) {
-            int[] heirs = follower.roster().heirs();
-            return !emptying && slot < heirs.length && heirs[slot] == self.number();
+            return !emptying && follower.roster().heirNumber(slot) == self.number();
         }
 
         @Override

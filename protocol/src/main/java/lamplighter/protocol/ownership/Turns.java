@@ -2,6 +2,7 @@ package lamplighter.protocol.ownership;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
@@ -41,17 +42,13 @@ final class Turns {
     }
 
     /** @param self this member's number */
-    void rosterMoved(Roster before, Roster after, int self) {
-        int moves = 0;
+    void rosterMoved(Roster before, Roster after, List<Roster.Move> moved, int self) {
+        int moves = moved.size();
         int releases = 0;
         int gained = 0;
-        for (int slot = 0; slot < after.slots(); slot++) {
-            int was = slot < before.slots() ? before.heirs()[slot] : 0;
-            if (was != after.heirs()[slot]) {
-                moves++;
-                gained += after.heirs()[slot] == self ? 1 : 0;
-                releases += after.member(was) == null ? 0 : 1;
-            }
+        for (Roster.Move move : moved) {
+            gained += move.to() == self ? 1 : 0;
+            releases += after.member(move.from()) == null ? 0 : 1;
         }
         // Each heir reads the roster, and beats early once it has claimed. Each death took a read and a seal.
         int overhead = 2 * Math.min(moves, after.members().size())

@@ -55,7 +55,7 @@ public final class Levelling {
         var slotsOf = new HashMap<Integer, List<Integer>>();
         transfers.forEach(transfer -> slotsOf.put(transfer.from().number(), new ArrayList<>()));
         for (int slot = 0; slot < roster.slots(); slot++) {
-            List<Integer> slots = slotsOf.get(roster.heirs()[slot]);
+            List<Integer> slots = slotsOf.get(roster.heirNumber(slot));
             if (slots != null) {
                 slots.add(slot);
             }

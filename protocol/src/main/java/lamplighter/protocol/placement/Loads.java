@@ -30,8 +30,8 @@ final class Loads {
     /** For each position in the roster's members, its number of slots. */
     static int[] byIndex(Roster roster) {
         int[] loads = new int[roster.members().size()];
-        for (int heir : roster.heirs()) {
-            int index = roster.indexOf(heir);
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            int index = roster.indexOf(roster.heirNumber(slot));
             if (index >= 0) {
                 loads[index]++;
             }

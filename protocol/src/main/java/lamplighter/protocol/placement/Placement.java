@@ -25,7 +25,7 @@ public final class Placement {
         int[] slots = IntStream.range(0, roster.slots())
                 .filter(slot -> roster.heir(slot) == null
                         || (somewhereToGo
-                                && (stranded.contains(slot) || fitness.leaving().contains(roster.heirs()[slot]))))
+                                && (stranded.contains(slot) || fitness.leaving().contains(roster.heirNumber(slot)))))
                 .toArray();
         if (slots.length == 0 || fitness.lastResort().isEmpty()) {
             return new int[0];

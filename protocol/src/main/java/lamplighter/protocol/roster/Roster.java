@@ -2,11 +2,12 @@ package lamplighter.protocol.roster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +30,20 @@ public record Roster(
         @Nullable String halt,
         int admissions,
         List<Member> members,
-        int[] heirs,
-        SortedMap<Integer, Long> touched,
+        SlotTable heirs,
+
+        @JsonSerialize(converter = SlotTable.ToMap.class) @JsonDeserialize(converter = SlotTable.FromMap.class)
+        SlotTable touched,
+
         SortedSet<String> drained,
         List<Departure> departures) {
 
+    /** A slot's change of heir, by {@linkplain #heirNumber number}. */
+    public record Move(int slot, int from, int to) {}
+
     /** What a node knows before its first read. */
     public static final Roster EMPTY = new Roster(
-            0, 0, Settings.DEFAULT, null, 0, List.of(), new int[0], new TreeMap<>(), new TreeSet<>(), List.of());
+            0, 0, Settings.DEFAULT, null, 0, List.of(), SlotTable.EMPTY, SlotTable.EMPTY, new TreeSet<>(), List.of());
 
     static final int DEPARTURES_KEPT = 256;
 
@@ -54,11 +61,15 @@ public record Roster(
     }
 
     public int slots() {
-        return heirs.length;
+        return heirs.size();
     }
 
     /** The member's position in {@link #members}, or a negative number. */
     public int indexOf(int number) {
+        return indexOf(members, number);
+    }
+
+    static int indexOf(List<Member> members, int number) {
         int low = 0;
         int high = members.size() - 1;
         while (low <= high) {
@@ -91,7 +102,29 @@ public record Roster(
     }
 
     public @Nullable Member heir(int slot) {
-        return slot < heirs.length ? member(heirs[slot]) : null;
+        return member(heirNumber(slot));
+    }
+
+    /** 0 if the slot has never had an heir. The number may be that of a member that has left. */
+    public int heirNumber(int slot) {
+        return (int) heirs.get(slot);
+    }
+
+    /** The slots that have another heir than in the earlier roster, in order. After {@code recover}, that is all. */
+    public List<Move> movesSince(Roster earlier) {
+        Roster base = earlier.floor == floor ? earlier : EMPTY;
+        return heirs.differences(base.heirs)
+                .mapToObj(slot -> new Move(slot, base.heirNumber(slot), heirNumber(slot)))
+                .toList();
+    }
+
+    /** The last epoch to say that an operator had amended the slot's binding, or 0. */
+    public long touchedIn(int slot) {
+        return touched.get(slot);
+    }
+
+    public IntStream touchedSince(Roster earlier) {
+        return touched.differences(earlier.touched);
     }
 
     /** Whether the owner is known to be gone (rule 8). One admitted after this epoch is not. */

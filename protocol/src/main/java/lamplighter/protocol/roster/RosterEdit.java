@@ -1,12 +1,10 @@
 package lamplighter.protocol.roster;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import lamplighter.protocol.cluster.Settings;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +16,9 @@ final class RosterEdit {
     private Settings settings;
     private @Nullable String halt;
     private int admissions;
-    private @Nullable SortedMap<Integer, Member> members;
-    private int @Nullable [] heirs;
-    private @Nullable SortedMap<Integer, Long> touched;
+    private @Nullable List<Member> members;
+    private SlotTable.Edit heirs;
+    private SlotTable.Edit touched;
     private @Nullable SortedSet<String> drained;
     private final List<Departure> departed = new ArrayList<>();
 
@@ -30,6 +28,8 @@ final class RosterEdit {
         settings = start.settings();
         halt = start.halt();
         admissions = start.admissions();
+        heirs = new SlotTable.Edit(start.heirs());
+        touched = new SlotTable.Edit(start.touched());
     }
 
     /** A change with a floor ignores everything before it, so it must come first. */
@@ -42,13 +42,15 @@ final class RosterEdit {
                     null,
                     0,
                     List.of(),
-                    new int[0],
-                    new TreeMap<>(),
+                    SlotTable.EMPTY,
+                    SlotTable.EMPTY,
                     new TreeSet<>(),
                     List.of());
             epoch = start.epoch();
             halt = null;
             admissions = 0;
+            heirs = new SlotTable.Edit(SlotTable.EMPTY);
+            touched = new SlotTable.Edit(SlotTable.EMPTY);
         }
         epoch++;
         applyToMembers(change);
@@ -82,56 +84,53 @@ final class RosterEdit {
                 settings,
                 halt,
                 admissions,
-                members == null ? start.members() : List.copyOf(members.values()),
-                heirs == null ? start.heirs() : heirs,
-                touched == null ? start.touched() : touched,
+                members == null ? start.members() : Collections.unmodifiableList(members),
+                heirs.finish(),
+                touched.finish(),
                 drained == null ? start.drained() : drained,
                 departures);
     }
 
     private void applyToMembers(Change change) {
         if (change.left() != null) {
-            change.left().forEach(departure -> members().remove(departure.number()));
+            for (Departure departure : change.left()) {
+                int index = Roster.indexOf(members(), departure.number());
+                if (index >= 0) {
+                    members().remove(index);
+                }
+            }
             departed.addAll(change.left());
         }
         if (change.joined() != null) {
             for (Member member : change.joined()) {
-                members().put(member.number(), member);
+                members().add(member); // Numbers only rise, so the order holds.
                 admissions = member.number();
             }
         }
         if (change.states() != null) {
-            change.states()
-                    .forEach((number, state) -> members().computeIfPresent(number, (_, member) -> member.in(state)));
+            change.states().forEach((number, state) -> {
+                int index = Roster.indexOf(members(), number);
+                if (index >= 0) {
+                    members().set(index, members().get(index).in(state));
+                }
+            });
         }
     }
 
     private void applyToSlots(Change change) {
+        heirs.growTo(Objects.requireNonNullElse(change.slots(), 0));
         int[] pairs = Objects.requireNonNullElse(change.heirs(), new int[0]);
-        if (change.slots() != null || pairs.length > 0) {
-            int[] current = heirs == null ? start.heirs() : heirs;
-            int count = Math.max(current.length, Objects.requireNonNullElse(change.slots(), 0));
-            if (heirs == null || count > heirs.length) {
-                heirs = Arrays.copyOf(current, count);
-            }
-            for (int i = 0; i < pairs.length; i += 2) {
-                heirs[pairs[i]] = pairs[i + 1];
-            }
+        for (int i = 0; i < pairs.length; i += 2) {
+            heirs.set(pairs[i], pairs[i + 1]);
         }
-        if (change.touched() != null) {
-            touched = touched == null ? new TreeMap<>(start.touched()) : touched;
-            for (int slot : change.touched()) {
-                touched.put(slot, epoch);
-            }
+        for (int slot : Objects.requireNonNullElse(change.touched(), new int[0])) {
+            touched.set(slot, epoch);
         }
     }
 
-    private SortedMap<Integer, Member> members() {
+    private List<Member> members() {
         if (members == null) {
-            members = new TreeMap<>();
-            for (Member member : start.members()) {
-                members.put(member.number(), member);
-            }
+            members = new ArrayList<>(start.members());
         }
         return members;
     }

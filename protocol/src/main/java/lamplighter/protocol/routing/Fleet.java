@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -30,8 +29,8 @@ final class Fleet {
     private final Consumer<Contact> left;
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
     private final Deque<Contact> unstarted = new ArrayDeque<>();
+    private final Wardens wardens = new Wardens();
     private Roster roster = Roster.EMPTY;
-    private List<Member> wardens = List.of();
 
     Fleet(Context context, Function<Member, Contact> contactFor, Consumer<Contact> left) {
         this.context = context;
@@ -68,34 +67,31 @@ final class Fleet {
         if (wasIdle) {
             connectSome();
         }
-        wardens = next.settings().witness() ? Wardens.of(next) : List.of();
         if (before.epoch() > next.floor()) {
             hintThoseConcerned(before, next);
         }
     }
 
     void tellWardens(ToBox message) {
-        wardens.stream().map(this::contact).filter(Objects::nonNull).forEach(contact -> contact.send(message));
+        if (roster.settings().witness()) {
+            wardens.in(roster).stream()
+                    .map(this::contact)
+                    .filter(Objects::nonNull)
+                    .forEach(contact -> contact.send(message));
+        }
     }
 
     private void hintThoseConcerned(Roster before, Roster next) {
         var concerned = new TreeSet<Integer>();
-        for (int slot = 0; slot < next.slots(); slot++) {
-            int was = slot < before.slots() ? before.heirs()[slot] : 0;
-            if (was != next.heirs()[slot]) {
-                concerned.add(next.heirs()[slot]);
-                concerned.add(was);
-            }
+        for (Roster.Move move : next.movesSince(before)) {
+            concerned.add(move.from());
+            concerned.add(move.to());
         }
-        next.touched().forEach((slot, epoch) -> {
-            if (epoch > before.epoch()) {
-                concerned.add(next.heirs()[slot]);
-            }
-        });
+        next.touchedSince(before).forEach(slot -> concerned.add(next.heirNumber(slot)));
         if (next.halt() != null) {
             next.members().forEach(member -> concerned.add(member.number()));
         }
-        Wardens.of(next).forEach(warden -> concerned.add(warden.number()));
+        wardens.in(next).forEach(warden -> concerned.add(warden.number()));
         concerned.stream()
                 .map(contacts::get)
                 .filter(Objects::nonNull)

@@ -38,11 +38,9 @@ final class Bequests {
     }
 
     void follow(Roster roster) {
-        for (int slot = 0; slot < Math.min(known.slots(), roster.slots()); slot++) {
-            int was = known.heirs()[slot];
-            int heir = roster.heirs()[slot];
-            if (was != heir && was != 0 && (bySlot.remove(slot) != null || roster.member(was) == null)) {
-                bySlot.put(slot, new Bequest(heir, context.now()));
+        for (Roster.Move move : roster.movesSince(known)) {
+            if (move.from() != 0 && (bySlot.remove(move.slot()) != null || roster.member(move.from()) == null)) {
+                bySlot.put(move.slot(), new Bequest(move.to(), context.now()));
             }
         }
         known = roster;
@@ -63,8 +61,7 @@ final class Bequests {
             return over;
         });
         // When many are late at once, the bucket is the likelier cause, and more moves would only add to its load.
-        long late =
-                stranded.stream().map(slot -> known.heirs()[slot]).distinct().count();
+        long late = stranded.stream().map(known::heirNumber).distinct().count();
         return late <= MOST_SILENT_HEIRS ? stranded : Set.of();
     }
 }

@@ -45,6 +45,7 @@ public final class Duty {
     private final LocalTick began;
     private final Withdrawals withdrawals;
     private final BooleanSupplier edgesExist;
+    private final Wardens wardens = new Wardens();
     private @Nullable Shift shift;
     private long rankedEpoch;
     private int rank = -1;
@@ -79,7 +80,7 @@ public final class Duty {
         Roster roster = follower.roster();
         if (roster.epoch() != rankedEpoch) {
             rankedEpoch = roster.epoch();
-            rank = Wardens.of(roster).stream().map(Member::incarnation).toList().indexOf(incarnation);
+            rank = wardens.in(roster).stream().map(Member::incarnation).toList().indexOf(incarnation);
             volunteeredAt = rank >= 0 ? LocalTick.LONG_AGO : volunteeredAt;
         }
 

@@ -126,7 +126,7 @@ final class Registrar {
 
     /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */
     private boolean isSettling(Roster next) {
-        if (next.slots() == 0 || next.heirs()[0] != 0) {
+        if (next.slots() == 0 || next.heirNumber(0) != 0) {
             return false;
         }
         settlingSince = settlingSince == null ? context.now() : settlingSince;

@@ -51,7 +51,8 @@ class PlacementTest {
 
         for (int slot = 0; slot < slots; slot++) {
             assertThat(after.heir(slot)).isNotNull();
-            assertThat(after.heirs()[slot] != before.heirs()[slot]).isEqualTo(before.heirs()[slot] == dead.number());
+            assertThat(after.heirNumber(slot) != before.heirNumber(slot))
+                    .isEqualTo(before.heirNumber(slot) == dead.number());
         }
         assertThat(Levelling.isNeeded(after, fitness(after))).isFalse();
     }
@@ -70,7 +71,7 @@ class PlacementTest {
     @Test
     void anOrphanWhoseHeirFellSilentGoesToTheNextInRank() {
         Roster roster = placed(9, 900);
-        int silent = roster.heirs()[7];
+        int silent = roster.heirNumber(7);
 
         int[] pairs = Placement.heirs(roster, Fitness.of(roster, member -> member.number() == silent, true), Set.of(7));
 
