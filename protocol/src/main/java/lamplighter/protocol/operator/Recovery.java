@@ -6,9 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *       thousand times a second, so that is above every generation issued, even those that the bucket has forgotten.
  * </ol>
  *
- * <p>The fleet stays halted until the last write, so an interrupted recovery is safe, and is finished by another.
+ * <p>The fleet stays halted until the last write, so an interrupted recovery is safe, and is finished by another. One
+ * that finds its halt or its bars undone stops at once, since what it has waited for then proves nothing.
  */
 public final class Recovery {
     /** A step forward in the store's clock shortens no wait, since this one is elapsed time. */
@@ -56,7 +58,10 @@ public final class Recovery {
     private final Session session;
     private final Context context;
     private final Progress progress;
-    private final SortedSet<String> fenced = new TreeSet<>();
+
+    /** By box: the incarnation whose beat was barred. */
+    private final SortedMap<String, String> barred = new TreeMap<>();
+
     private final List<String> losses = new ArrayList<>();
     private @Nullable RosterHead halted;
     private String cluster = "";
@@ -83,7 +88,7 @@ public final class Recovery {
                             stored, found.map(GetResult.Found::tag).orElse(null)));
                 })
                 .thenCompose(_ -> session.refreshRoster())
-                .thenCompose(_ -> fence(true))
+                .thenCompose(_ -> fence())
                 .thenCompose(_ -> salvage.repair(session.rosters().roster().slots(), highestInRoster()))
                 .thenCompose(this::restart);
     }
@@ -91,8 +96,7 @@ public final class Recovery {
     /** A roster that is missing or corrupt admits nobody as it is. */
     private CompletableFuture<Void> halt() {
         return Futures.object(context, RosterHead.KEY).thenCompose(found -> {
-            RosterHead head = found.flatMap(object -> Json.decode(object.body(), RosterHead.class))
-                    .orElse(null);
+            RosterHead head = headIn(found);
             if (head == null) {
                 halted = null;
                 return Futures.done();
@@ -115,49 +119,90 @@ public final class Recovery {
     }
 
     /**
-     * An incarnation that starts after the halt is never admitted, so later passes look only for admitted ones. They
-     * turn up on a store that lets {@code If-Match} create a missing key.
+     * On a store that lets {@code If-Match} create a missing key, a member's beat can turn up after the first pass, so
+     * there is a second. A third would find only stray writes: a box that had no beat at either pass has lapsed in
+     * between, and must read the roster before it serves again. One that starts after the halt is never admitted.
      */
-    private CompletableFuture<Void> fence(boolean first) {
-        var barred = new TreeSet<String>();
-        var beats = new Beats(session);
+    private CompletableFuture<Void> fence() {
+        return bar(_ -> true)
+                .thenCompose(_ -> waitOutLeases())
+                .thenCompose(_ -> bar(beat -> beat.admitted() > 0 && !(wasBarred(beat) && beat.verdict() != null)))
+                .thenCompose(any -> any ? waitOutLeases() : Futures.done())
+                .thenCompose(_ -> session.paced(barred.keySet(), "Sealing beats", progress, this::seal));
+    }
+
+    /** Completes with whether there was any such beat. */
+    private CompletableFuture<Boolean> bar(Predicate<Beat> which) {
+        var found = new TreeMap<String, String>();
         return Futures.list(context, Beat.PREFIX)
                 .thenCompose(listing -> session.paced(listing.entries(), "Barring beats", progress, entry -> {
                     String box = entry.key().substring(Beat.PREFIX.length());
-                    return beats.amend(
-                            box,
-                            stored -> stored.or(() -> standIn(box))
-                                    .filter(beat -> !beat.isSealed() && (first || beat.admitted() > 0))
-                                    .map(beat -> {
-                                        barred.add(box);
-                                        return beat.evicted(context.uniqueId(), CAUSE);
-                                    }));
+                    return new Beats(session)
+                            .amend(
+                                    box,
+                                    stored -> stored.or(() -> standIn(box))
+                                            .filter(beat -> !beat.isSealed() && which.test(beat))
+                                            .map(beat -> {
+                                                found.put(box, beat.incarnation());
+                                                return beat.evicted(context.uniqueId(), CAUSE);
+                                            }));
                 }))
-                .thenCompose(_ -> !first && barred.isEmpty()
-                        ? Futures.done()
-                        : waitOutLeases().thenCompose(_ -> seal(barred)).thenCompose(_ -> fence(false)));
+                .thenApply(_ -> {
+                    barred.putAll(found);
+                    return !found.isEmpty();
+                });
+    }
+
+    private boolean wasBarred(Beat beat) {
+        return beat.incarnation().equals(barred.get(beat.profile().box()));
     }
 
     private CompletableFuture<Void> waitOutLeases() {
         LocalTick began = context.now();
         return Futures.until(context, Duration.ofMillis(500), () -> {
             progress.update("Waiting out the leases", context.now().since(began).toSeconds(), WAIT.toSeconds());
-            return completedFuture(context.elapsed(began, WAIT));
+            return haltedRoster().thenApply(_ -> context.elapsed(began, WAIT));
         });
     }
 
-    private CompletableFuture<Void> seal(SortedSet<String> barred) {
-        fenced.addAll(barred);
-        return session.paced(
-                barred,
-                "Sealing beats",
-                progress,
-                box -> new Beats(session)
-                        .amend(
-                                box,
-                                stored -> stored.filter(beat -> beat.state() == BoxState.EVICTED
-                                                && beat.cause().equals(CAUSE))
-                                        .map(beat -> beat.sealed(context.uniqueId(), CAUSE, false))));
+    private CompletableFuture<Void> seal(String box) {
+        return new Beats(session)
+                .amend(
+                        box,
+                        stored -> stored.filter(beat -> wasBarred(beat) && !beat.isSealed())
+                                .map(beat -> {
+                                    if (beat.verdict() == null) {
+                                        throw undone("the beat of " + box + " is no longer barred");
+                                    }
+                                    return beat.sealed(context.uniqueId(), CAUSE, false);
+                                }));
+    }
+
+    /** Reads the roster, and fails unless it is as {@link #halt} left it. Boxes may have joined any other, unfenced. */
+    private CompletableFuture<Optional<GetResult.Found>> haltedRoster() {
+        return Futures.object(context, RosterHead.KEY).thenApply(found -> {
+            RosterHead head = headIn(found);
+            if (head != null
+                    && (halted == null
+                            || !head.writes().contains(halted.writes().getLast()))) {
+                throw undone("another roster was written meanwhile");
+            } else if (head == null && halted != null) {
+                throw undone("the roster was lost meanwhile");
+            }
+            return found;
+        });
+    }
+
+    private static @Nullable RosterHead headIn(Optional<GetResult.Found> found) {
+        return found.flatMap(object -> Json.decode(object.body(), RosterHead.class))
+                .orElse(null);
+    }
+
+    private static OperatorException undone(String evidence) {
+        return new OperatorException(
+                OperatorException.Kind.CONFLICT,
+                evidence + ": another recovery has finished, or the bucket has lost more data. If 'lamplighter status'"
+                        + " does not show every hostname served, run 'lamplighter recover' again");
     }
 
     /** A corrupt beat is overwritten, since a delete might land late, on its successor. */
@@ -188,15 +233,8 @@ public final class Recovery {
     }
 
     private CompletableFuture<Result> restart(Salvage.Repair repair) {
-        return Futures.object(context, RosterHead.KEY).thenCompose(found -> {
-            RosterHead head = found.flatMap(object -> Json.decode(object.body(), RosterHead.class))
-                    .orElse(null);
-            if (head != null && (halted == null || head.floor() != halted.floor())) {
-                // Boxes may have joined that roster, and they have not been fenced.
-                throw new OperatorException(
-                        OperatorException.Kind.CONFLICT,
-                        "another roster was written meanwhile, most likely by another recovery; see 'lamplighter status'");
-            }
+        return haltedRoster().thenCompose(found -> {
+            RosterHead head = headIn(found);
             Roster old = session.rosters().roster();
             long floor = Math.max(repair.floor(), head == null ? 0 : head.revision());
             var fresh = RosterHead.fresh(
@@ -225,6 +263,6 @@ public final class Recovery {
             losses.add("the roster was lost: settings are back at their defaults, and no box is drained");
         }
         losses.addAll(repair.losses());
-        return new Result(floor, fenced.size(), repair.hostnames(), losses);
+        return new Result(floor, barred.size(), repair.hostnames(), losses);
     }
 }

@@ -10,6 +10,7 @@ import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.operator.Assignment;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Command;
 import org.junit.jupiter.api.Test;
 
 /** A store that has lost data stops the serving that depends on it, until {@code recover}. */
@@ -62,5 +63,37 @@ class DamageTest extends Incident {
                         .mapToInt(box -> box.agent().wouldServe().size())
                         .sum())
                 .isEqualTo(7);
+    }
+
+    @Test
+    void strayBeatsThatKeepLandingCostRecoveryOneMoreWaitAtMost() {
+        open(8, 0);
+        for (BoxMachine box : yard.boxes()) {
+            int number = yard.boxes().indexOf(box);
+            box.uplink().delayRequests("put beats/", seconds(15 + 20 * number), seconds(3));
+        }
+        runFor(3);
+        yard.boxes().forEach(BoxMachine::powerOff);
+        yard.store().shelf().restore(Map.of());
+
+        yard.operator().recover(_ -> {});
+
+        assertThat(runUntil(() -> !yard.operator().isRecovering())).isLessThan(50);
+    }
+
+    @Test
+    void aRecoveryWhoseHaltIsRolledBackStopsAndTheNextSucceeds() {
+        open(4, 1);
+        var backup = yard.store().shelf().backup();
+        yard.operator().recover(_ -> {});
+        runFor(5);
+
+        yard.boxes().forEach(BoxMachine::powerOff);
+        yard.store().shelf().restore(backup);
+        yard.boxes().forEach(BoxMachine::start);
+
+        assertThat(runUntil(() -> !yard.operator().isRecovering())).isLessThan(30);
+        assertThat(count(Command.Exit.COMMAND_REFUSED)).isOne();
+        everythingIsServed();
     }
 }
