@@ -32,6 +32,8 @@ public enum BoxFault implements Fault {
     FLEET_FAILING_HEALTH,
     CUT_BUCKET,
     CUT_POOL_FROM_BUCKET,
+    /** The store rejects the credentials of a box, or of a whole pool. */
+    CREDENTIALS_EXPIRE,
     SLOW_BUCKET,
     /** One kind of request from one box takes a long way round. */
     LATE_REQUESTS,
@@ -83,6 +85,11 @@ public enum BoxFault implements Fault {
             case CUT_POOL_FROM_BUCKET -> {
                 Duration spell = storm.spell(0.5, 120);
                 storm.pool().forEach(box -> box.uplink().cut(spell));
+            }
+            case CREDENTIALS_EXPIRE -> {
+                Duration spell = storm.spell(0.5, 120);
+                (dice.nextBoolean() ? List.of(storm.box()) : storm.pool())
+                        .forEach(box -> box.uplink().reject(spell));
             }
             case SLOW_BUCKET -> storm.box().uplink().slow(storm.named(dice.seconds(0.1, 9)), storm.spell(2, 120));
             case LATE_REQUESTS ->

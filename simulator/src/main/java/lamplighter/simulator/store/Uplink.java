@@ -20,6 +20,7 @@ public final class Uplink {
     private final String name;
     private long roundTrip;
     private long cutUntil;
+    private long rejectedUntil;
     private long uselessUntil;
 
     public Uplink(World world, String name, Duration roundTrip) {
@@ -35,6 +36,12 @@ public final class Uplink {
     /** Nothing gets through either way, and nothing says so. */
     public void cut(Duration length) {
         cutUntil = Math.max(cutUntil, world.now() + length.toNanos());
+        uselessFor(length);
+    }
+
+    /** The store answers 403 to everything, as when the machine's credentials have expired. */
+    public void reject(Duration length) {
+        rejectedUntil = Math.max(rejectedUntil, world.now() + length.toNanos());
         uselessFor(length);
     }
 
@@ -65,6 +72,10 @@ public final class Uplink {
 
     public boolean isCut() {
         return world.now() < cutUntil;
+    }
+
+    boolean isRejected() {
+        return world.now() < rejectedUntil;
     }
 
     @Nullable

@@ -30,6 +30,7 @@ final class VirtualBucket implements Bucket {
     private static final Failure INTERNAL_ERROR = new Failure(Failure.Kind.UNAVAILABLE, "500 InternalError");
     private static final Failure CONFLICT = new Failure(Failure.Kind.UNAVAILABLE, "409 ConditionalRequestConflict");
     private static final Failure SLOW_DOWN = new Failure(Failure.Kind.THROTTLED, "503 SlowDown");
+    private static final Failure FORBIDDEN = new Failure(Failure.Kind.REJECTED, "403 InvalidAccessKeyId");
 
     private final World world;
     private final VirtualStore store;
@@ -116,6 +117,10 @@ final class VirtualBucket implements Bucket {
             }
             world.counters().add(Load.REQUESTS);
             world.counters().add(call);
+            if (uplink.isRejected()) {
+                fail(store.refusalLatency(), FORBIDDEN);
+                return;
+            }
             if (!store.admitsOneMore()) {
                 world.counters().add(Load.THROTTLED);
                 fail(store.refusalLatency(), SLOW_DOWN);
