@@ -1,6 +1,7 @@
 package lamplighter.protocol.box;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import lamplighter.protocol.link.Refusal;
@@ -61,9 +62,12 @@ final class LeaseGate implements Gate {
     public List<Tenure> tenures() {
         Incarnation incarnation = current.get();
         Holdings holdings = incarnation == null ? null : incarnation.holdings();
-        List<Tenure> open = holdings == null
-                ? List.of()
-                : List.copyOf(holdings.all().stream().filter(Holding::isOpen).toList());
+        var open = new ArrayList<Tenure>();
+        for (Holding holding : holdings == null ? List.<Holding>of() : holdings.all()) {
+            if (holding.isOpen()) {
+                open.add(holding);
+            }
+        }
         return incarnation != null && incarnation.lease().isRunning() ? open : List.of();
     }
 }

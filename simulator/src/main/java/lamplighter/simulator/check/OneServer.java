@@ -1,5 +1,6 @@
 package lamplighter.simulator.check;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,22 @@ import lamplighter.simulator.store.Uplink;
  * instant; and from the write that ends a tenure, its gate stays shut and none of its apps executes.
  */
 final class OneServer extends Checker {
-    private record Ended(Life life, long generation) {}
+    /** The last tenure that an agent lost in each slot. Arrays, since a lone survivor's every step looks at every slot. */
+    private static final class Losses {
+        long[] generations = new long[0];
+        Life[] lives = new Life[0];
 
-    /** For each agent, by slot, the last tenure that it lost. */
-    private final Map<Agent, Map<Integer, Ended>> ended = new HashMap<>();
+        void add(Binding binding, Life life) {
+            if (binding.slot() >= lives.length) {
+                generations = Arrays.copyOf(generations, 2 * binding.slot() + 1);
+                lives = Arrays.copyOf(lives, generations.length);
+            }
+            generations[binding.slot()] = binding.generation();
+            lives[binding.slot()] = life;
+        }
+    }
+
+    private final Map<Agent, Losses> losses = new HashMap<>();
 
     OneServer(Yard yard, Ledger ledger) {
         super(yard, ledger);
@@ -28,15 +41,14 @@ final class OneServer extends Checker {
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
         Life life = ledger.ownerIn(before);
         if (life != null && (after.owner() == null || after.generation() != before.generation())) {
-            ended.computeIfAbsent(life.agent(), _ -> new HashMap<>())
-                    .put(before.slot(), new Ended(life, before.generation()));
+            losses.computeIfAbsent(life.agent(), _ -> new Losses()).add(before, life);
             stepped(life.agent());
         }
     }
 
     @Override
     public void stepped(Agent agent) {
-        Map<Integer, Ended> past = ended.get(agent);
+        Losses past = losses.get(agent);
         if (past != null && !ledger.isDamaged()) {
             forbid(agent.apps().running(), past, "still runs an app of");
             forbid(agent.wouldServe(), past, "would still admit requests for");
@@ -55,12 +67,14 @@ final class OneServer extends Checker {
         }
     }
 
-    private void forbid(List<Tenure> tenures, Map<Integer, Ended> past, String what) {
+    private void forbid(List<Tenure> tenures, Losses past, String what) {
         for (Tenure tenure : tenures) {
-            Ended over = past.get(tenure.slot());
-            if (over != null && tenure.generation() <= over.generation && !over.life.isDeceived()) {
+            int slot = tenure.slot();
+            if (slot < past.lives.length
+                    && tenure.generation() <= past.generations[slot]
+                    && !past.lives[slot].isDeceived()) {
                 throw broken("%s %s slot %d at generation %d, which it no longer holds"
-                        .formatted(over.life, what, tenure.slot(), tenure.generation()));
+                        .formatted(past.lives[slot], what, slot, tenure.generation()));
             }
         }
     }

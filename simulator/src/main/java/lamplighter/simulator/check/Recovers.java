@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.ownership.Binding;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.Yard;
@@ -54,8 +55,9 @@ public final class Recovers extends Checker {
             });
             return;
         }
+        Binding binding = ledger.binding(row.slot());
         Life owner = ledger.owner(row.slot());
-        if (owner != null && owner.agent().wouldServe().stream().anyMatch(tenure -> tenure.slot() == row.slot())) {
+        if (binding != null && owner != null && owner.agent().wouldServe(row.slot(), binding.generation())) {
             complaints.remove(row);
         } else {
             complaints.replace(row, "no box would serve it");

@@ -3,6 +3,7 @@ package lamplighter.simulator.fleet;
 import java.util.ArrayList;
 import java.util.List;
 import lamplighter.protocol.box.Box;
+import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.ownership.Tenure;
@@ -53,6 +54,11 @@ public final class Agent {
     /** The tenures for which its gate would admit a request at this instant. */
     public List<Tenure> wouldServe() {
         return process.isAlive() ? process.inspect(() -> box.gate().tenures()) : List.of();
+    }
+
+    public boolean wouldServe(int slot, long generation) {
+        return process.isAlive()
+                && process.inspect(() -> box.gate().admit(slot, generation, Long.MAX_VALUE)) instanceof Gate.Admitted;
     }
 
     public boolean isServingAs(String incarnation) {
