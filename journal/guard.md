@@ -42,3 +42,7 @@ test program's own start (medians of 200).
   that connected during its first read of their keys waited a second for the next read. Answering them from the first gave
   0.70 s and 1.18 s.
 - **Ports in TIME_WAIT** counted as taken, so a box with 40 ports refused wakes for a minute. They are now second choice.
+- **A driver's apps outlived agent and guard.** The shell now also runs `list` and `kill`. It lingers, because a daemon may finish
+  a start after its caller has died, so the next guard ends it before starting anything.
+- **A driver's address passed to another app.** Refusing every port but `$PORT` would have broken drivers that work. Watching only
+  this box's starts misses other agents and other containers. A `list` after each new connection covers all of them.

@@ -13,6 +13,8 @@ import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.BootClock;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.transport.http.Upstream;
+import org.jspecify.annotations.Nullable;
 
 /** Has the guard start a run, with a port and a state token that are its own until it is confirmed gone. */
 public final class GuardedLauncher implements Launcher {
@@ -24,7 +26,7 @@ public final class GuardedLauncher implements Launcher {
     private final Ports ports;
     private final StateApi stateApi;
     private final int maxAwake;
-    private int awake;
+    private final Map<Integer, Integer> portsByRun = new HashMap<>();
     private LocalTick complainedAt = LocalTick.LONG_AGO;
 
     public GuardedLauncher(GuardLink guard, RunnerSettings settings, Ports ports, StateApi stateApi, int maxAwake) {
@@ -37,9 +39,10 @@ public final class GuardedLauncher implements Launcher {
 
     @Override
     public OptionalInt launch(Tenure tenure, String app, Runner.Listener listener) {
-        Optional<Ports.Reservation> free = awake < maxAwake ? ports.reserve() : Optional.empty();
+        boolean hasRoom = portsByRun.size() < maxAwake;
+        Optional<Ports.Reservation> free = hasRoom ? ports.reserve() : Optional.empty();
         if (free.isEmpty()) {
-            complain(awake < maxAwake ? "no port of --app-ports is free" : "--max-awake apps are running");
+            complain(hasRoom ? "no port of --app-ports is free" : "--max-awake apps are running");
             return OptionalInt.empty();
         }
         Ports.Reservation port = free.get();
@@ -50,8 +53,7 @@ public final class GuardedLauncher implements Launcher {
         environment.put("LAMPLIGHTER_GENERATION", Long.toString(tenure.generation()));
         environment.put("LAMPLIGHTER_STATE_URL", stateApi.url());
         environment.put("LAMPLIGHTER_STATE_TOKEN", token);
-        awake++;
-        return OptionalInt.of(guard.start(app, port.port(), environment, new Runner.Listener() {
+        int id = guard.start(app, port.port(), environment, new Runner.Listener() {
             @Override
             public void started(int run, String address) {
                 listener.started(run, address);
@@ -59,19 +61,30 @@ public final class GuardedLauncher implements Launcher {
 
             @Override
             public void gone(int run, String why) {
-                awake--;
+                portsByRun.remove(run);
                 stateApi.revoke(token);
                 port.close();
                 listener.gone(run, why);
             }
-        }));
+        });
+        portsByRun.put(id, port.port());
+        return OptionalInt.of(id);
+    }
+
+    /**
+     * An address that a driver chose may pass to another app as soon as this one crashes. But if the run is alive after
+     * a connection was made, the address was still its own.
+     */
+    @Override
+    public Upstream.@Nullable Check checkFor(int run, String address) {
+        return address.endsWith(":" + portsByRun.get(run)) ? null : verdict -> guard.confirm(run, verdict);
     }
 
     private void complain(String why) {
         LocalTick now = BootClock.now();
         if (complainedAt.plus(COMPLAINT_GAP).isBefore(now)) {
             complainedAt = now;
-            LOG.log(WARNING, "refusing to wake more than " + awake + " apps: " + why);
+            LOG.log(WARNING, "refusing to wake more than " + portsByRun.size() + " apps: " + why);
         }
     }
 

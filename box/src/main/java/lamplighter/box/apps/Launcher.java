@@ -3,11 +3,18 @@ package lamplighter.box.apps;
 import java.util.OptionalInt;
 import lamplighter.box.process.Runner;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.transport.http.Upstream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and ends the runs of an {@link OnDemandApp}. All calls, in both directions, are on the traffic thread. */
 public interface Launcher {
     /** The run's id, or nothing if the box has no room for another app. The listener is never called from within. */
     OptionalInt launch(Tenure tenure, String app, Runner.Listener listener);
+
+    /** What must pass for each new connection to the run, or null if nothing else can come to listen at its address. */
+    default Upstream.@Nullable Check checkFor(int run, String address) {
+        return null;
+    }
 
     void stop(int run);
 

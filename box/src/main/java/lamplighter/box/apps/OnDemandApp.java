@@ -121,7 +121,7 @@ public final class OnDemandApp implements App, Runner.Listener {
 
     @Override
     public void started(int startedRun, String address) {
-        upstream = Upstream.app(Integer.toString(run), address);
+        upstream = Upstream.app(Integer.toString(run), address, launcher.checkFor(run, address));
         knock(upstream);
     }
 

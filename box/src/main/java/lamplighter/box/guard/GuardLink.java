@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
@@ -44,7 +47,7 @@ public final class GuardLink {
     private volatile boolean heard;
     private volatile @Nullable String incarnation;
 
-    private record Entry(Run run, Runner.Listener listener) {}
+    private record Entry(Run run, Runner.Listener listener, Queue<Consumer<Boolean>> questions) {}
 
     /** Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal. */
     public GuardLink(List<String> guardCommand, @Nullable RunnerSettings runner, Scheduler scheduler)
@@ -103,7 +106,7 @@ public final class GuardLink {
             scheduler.execute(() -> listener.gone(run.id(), "never started"));
             return run.id();
         }
-        runs.put(run.id(), new Entry(run, listener));
+        runs.put(run.id(), new Entry(run, listener, new ArrayDeque<>()));
         pipe.send(new ToGuard.Start(run));
         if (!pinging) {
             ping(0);
@@ -119,6 +122,17 @@ public final class GuardLink {
         pipe.send(new ToGuard.Kill(run));
     }
 
+    /** Whether the run is found alive after this call. */
+    public void confirm(int run, Consumer<Boolean> stillRuns) {
+        Entry entry = runs.get(run);
+        if (entry == null) {
+            stillRuns.accept(false);
+        } else {
+            entry.questions().add(stillRuns);
+            pipe.send(new ToGuard.Confirm(run));
+        }
+    }
+
     /** Lets the guard go without a seal, and waits a little for it to exit. From any thread but the scheduler's. */
     public void dismiss() throws InterruptedException {
         pipe.send(new ToGuard.Dismiss());
@@ -130,7 +144,15 @@ public final class GuardLink {
         switch (message) {
             case ToAgent.Alive _ -> ready.complete(null);
             case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
+            case ToAgent.Confirmed(int run, boolean stillRuns) -> scheduler.execute(() -> confirmed(run, stillRuns));
             case ToAgent.Gone(int run, String why) -> scheduler.execute(() -> reports.gone(run, why));
+        }
+    }
+
+    private void confirmed(int run, boolean stillRuns) {
+        Entry entry = runs.get(run);
+        if (entry != null) {
+            entry.questions().remove().accept(stillRuns);
         }
     }
 
@@ -179,6 +201,7 @@ public final class GuardLink {
             Entry entry = runs.remove(run);
             if (entry != null) {
                 entry.listener().gone(run, why);
+                entry.questions().forEach(question -> question.accept(false));
             }
             if (lost.isDone() && runs.isEmpty()) {
                 cleanedUp.complete(null);

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
@@ -80,6 +81,10 @@ final class GuardedApps implements Runner.Listener {
         if (!cancelStart(run)) {
             runner.kill(run);
         }
+    }
+
+    void confirm(int run, Consumer<Boolean> stillRuns) {
+        runner.confirm(run, stillRuns);
     }
 
     /** Nothing starts or thaws afterwards. */

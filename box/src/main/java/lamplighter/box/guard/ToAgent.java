@@ -10,6 +10,9 @@ sealed interface ToAgent {
 
     record Started(int run, String address) implements ToAgent {}
 
+    /** Answers the run's oldest open {@link ToGuard.Confirm}. */
+    record Confirmed(int run, boolean stillRuns) implements ToAgent {}
+
     /** No process of the run is left. */
     record Gone(int run, String why) implements ToAgent {}
 }

@@ -23,6 +23,8 @@ public sealed interface ToGuard {
 
     record Kill(int run) implements ToGuard {}
 
+    record Confirm(int run) implements ToGuard {}
+
     record Ping() implements ToGuard {}
 
     /** The agent has left the fleet by itself, so there is nothing to seal. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import lamplighter.box.process.Linux.Signal;
 import lamplighter.box.process.MarkedProcesses.Census;
 import lamplighter.protocol.time.Scheduler;
@@ -52,7 +53,7 @@ final class CommandRunner implements Runner {
         this.scheduler = scheduler;
         this.listener = listener;
         this.processes = new MarkedProcesses(settings.identity());
-        this.lastResort = new DeadMansSwitch(processes.markOf(0), processes.markOf(Run.ID_LIMIT - 1));
+        this.lastResort = DeadMansSwitch.ofMarks(settings, processes.markOf(0), processes.markOf(Run.ID_LIMIT - 1));
     }
 
     @Override
@@ -122,6 +123,11 @@ final class CommandRunner implements Runner {
             life.phase = Phase.KILLING;
             sweepSoon();
         }
+    }
+
+    @Override
+    public void confirm(int run, Consumer<Boolean> stillRuns) {
+        stillRuns.accept(lives.containsKey(run));
     }
 
     @Override

@@ -2,6 +2,10 @@ package lamplighter.box.process;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,37 +15,73 @@ import org.jspecify.annotations.Nullable;
  * <p>It is armed only while apps run, so a guard that ends in order leaves nothing behind to kill a successor's.
  */
 final class DeadMansSwitch {
-    /** Its arguments are the lowest and the highest mark. It repeats until a pass finds what the last one killed. */
-    private static final String SCRIPT = """
+    private static final String NAME = "dead-mans-switch";
+
+    /** It repeats until a pass finds what the last one killed. */
+    private static final String KILL_MARKED = """
+            lowest=$2 highest=$3
             marked() {
               grep -sH '^Max file locks *[0-9]' /proc/[0-9]*/limits |
                 while IFS='/ ' read -r _ _ pid _ _ _ _ mark _; do
-                  [ "$mark" -ge "$1" ] && [ "$mark" -le "$2" ] && echo "$pid"
+                  [ "$mark" -ge "$lowest" ] && [ "$mark" -le "$highest" ] && echo "$pid"
                 done
             }
             read -r _
             killed=
-            while pids=$(marked "$@"); [ "$pids" != "$killed" ]; do
+            while pids=$(marked); [ "$pids" != "$killed" ]; do
               kill -KILL $pids
               killed=$pids
             done
             """;
 
+    /**
+     * The calls that were under way are in the guard's process group, and end first. A daemon may still finish a start
+     * that one of them began, so the list must stay empty for a while.
+     */
+    private static final String KILL_LISTED = """
+            driver=$2 guard=$3
+            set -f
+            call() { timeout -s KILL 10 "$driver" "$1"; }
+            read -r _
+            kill -KILL "-$guard"
+            empty=0 passes=0
+            while [ $empty -lt 4 ] && [ $((passes += 1)) -le 120 ]; do
+              apps=$(call list) && [ -z "$apps" ] && empty=$((empty + 1)) || empty=0
+              for app in $apps; do
+                (export LAMPLIGHTER_APP="$app"; call kill) &
+              done
+              wait
+              sleep 1
+            done
+            """;
+
     private final ProcessBuilder command;
+    private final List<String> signature;
     private @Nullable Process shell;
 
-    DeadMansSwitch(long lowestMark, long highestMark) {
-        command = new ProcessBuilder(
-                        "setsid",
-                        "/bin/sh",
-                        "-c",
-                        SCRIPT,
-                        "dead-mans-switch",
-                        Long.toString(lowestMark),
-                        Long.toString(highestMark))
-                .redirectOutput(Redirect.DISCARD)
-                .redirectError(Redirect.DISCARD);
+    private DeadMansSwitch(String script, RunnerSettings settings, String... arguments) {
+        signature = List.of(NAME, settings.identity());
+        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", script));
+        line.addAll(signature);
+        line.addAll(List.of(arguments));
+        command = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD);
         command.environment().keySet().removeIf(name -> !name.equals("PATH"));
+    }
+
+    static DeadMansSwitch ofMarks(RunnerSettings settings, long lowest, long highest) {
+        return new DeadMansSwitch(KILL_MARKED, settings, Long.toString(lowest), Long.toString(highest));
+    }
+
+    static DeadMansSwitch ofDriver(RunnerSettings settings) {
+        String guard = Long.toString(ProcessHandle.current().pid());
+        var lastResort = new DeadMansSwitch(KILL_LISTED, settings, settings.program(), guard);
+        Map<String, String> environment = lastResort.command.environment();
+        String ownPath = environment.get("PATH");
+        environment.putAll(settings.environment());
+        if (ownPath != null) {
+            environment.merge("PATH", ownPath, (drivers, own) -> drivers + ":" + own);
+        }
+        return lastResort;
     }
 
     void arm() throws IOException {
@@ -55,5 +95,16 @@ final class DeadMansSwitch {
             shell.destroyForcibly();
             shell = null;
         }
+    }
+
+    /** Ends the switches of this box's earlier guards, which could not tell our apps from theirs. */
+    void relieveEarlier() {
+        ProcessHandle.allProcesses()
+                .filter(process -> shell == null || process.pid() != shell.pid())
+                .filter(process -> process.info()
+                        .arguments()
+                        .filter(arguments -> Collections.indexOfSubList(List.of(arguments), signature) >= 0)
+                        .isPresent())
+                .forEach(Program::killTree);
     }
 }

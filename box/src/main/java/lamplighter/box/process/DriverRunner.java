@@ -2,7 +2,9 @@ package lamplighter.box.process;
 
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,10 @@ final class DriverRunner implements Runner {
     private final Scheduler scheduler;
     private final Listener listener;
     private final Map<Integer, Life> lives = new HashMap<>();
+    private final DeadMansSwitch lastResort;
+    private List<Consumer<Outcome>> awaitingList = new ArrayList<>();
+    private boolean listing;
+    private int leftoverHunts;
     private boolean frozen;
 
     DriverRunner(RunnerSettings settings, Driver driver, Scheduler scheduler, Listener listener) {
@@ -37,10 +43,17 @@ final class DriverRunner implements Runner {
         this.driver = driver;
         this.scheduler = scheduler;
         this.listener = listener;
+        lastResort = DeadMansSwitch.ofDriver(settings);
     }
 
     @Override
     public void start(Run run) {
+        try {
+            lastResort.arm();
+        } catch (IOException e) {
+            listener.gone(run.id(), "could not be started: " + e.getMessage());
+            return;
+        }
         track(run).start(address -> listener.started(run.id(), address));
     }
 
@@ -52,10 +65,17 @@ final class DriverRunner implements Runner {
     private Life track(Run run) {
         var life = new Life(run.app(), run.environment(), why -> {
             lives.remove(run.id());
+            disarmIfIdle();
             listener.gone(run.id(), why);
         });
         lives.put(run.id(), life);
         return life;
+    }
+
+    private void disarmIfIdle() {
+        if (lives.isEmpty() && leftoverHunts == 0) {
+            lastResort.disarm();
+        }
     }
 
     @Override
@@ -75,6 +95,34 @@ final class DriverRunner implements Runner {
     }
 
     @Override
+    public void confirm(int run, Consumer<Boolean> stillRuns) {
+        awaitingList.add(outcome -> {
+            Life life = lives.get(run);
+            boolean listed = life != null && outcome instanceof Done(List<String> apps) && apps.contains(life.app);
+            if (life != null && !listed && outcome instanceof Done && life.wish == Wish.RUN) {
+                life.kill("the driver no longer lists it");
+            }
+            stillRuns.accept(listed);
+        });
+        listForWaiting();
+    }
+
+    /** Questions share a listing, but only one that began after them. */
+    private void listForWaiting() {
+        if (listing || awaitingList.isEmpty()) {
+            return;
+        }
+        listing = true;
+        List<Consumer<Outcome>> asked = awaitingList;
+        awaitingList = new ArrayList<>();
+        driver.ask("list", settings.environment(), CALL_TIMEOUT, outcome -> {
+            listing = false;
+            asked.forEach(question -> question.accept(outcome));
+            listForWaiting();
+        });
+    }
+
+    @Override
     public void setFrozen(boolean frozen) {
         this.frozen = frozen;
         lives.values().forEach(Life::proceed);
@@ -82,11 +130,26 @@ final class DriverRunner implements Runner {
 
     @Override
     public void killLeftovers(Runnable done) {
+        leftoverHunts++;
+        try {
+            lastResort.arm();
+        } catch (IOException e) {
+            LOG.log(WARNING, "nothing would finish killing leftovers if the guard died: " + e.getMessage());
+        }
+        lastResort.relieveEarlier();
+        hunt(() -> {
+            leftoverHunts--;
+            disarmIfIdle();
+            done.run();
+        });
+    }
+
+    private void hunt(Runnable done) {
         driver.ask("list", settings.environment(), CALL_TIMEOUT, outcome -> {
             switch (outcome) {
                 case Failed(String why) -> {
                     LOG.log(WARNING, "no app can start, because leftovers cannot be ruled out: " + why);
-                    scheduler.after(LONGEST_RETRY, () -> killLeftovers(done));
+                    scheduler.after(LONGEST_RETRY, () -> hunt(done));
                 }
                 case Done(List<String> apps) -> killUnknown(apps, done);
             }

@@ -27,7 +27,7 @@ public final class Program {
             return () -> {};
         }
         var deadline = scheduler.now().plus(timeout);
-        var timer = scheduler.after(timeout, () -> killTree(process));
+        var timer = scheduler.after(timeout, () -> killTree(process.toHandle()));
         Runnable exited = () -> {
             timer.cancel();
             String failure = scheduler.now().isBefore(deadline)
@@ -36,10 +36,10 @@ public final class Program {
             ended.accept(process.exitValue() == 0 ? Optional.empty() : Optional.of(failure));
         };
         var _ = process.onExit().thenRunAsync(exited, scheduler);
-        return () -> killTree(process);
+        return () -> killTree(process.toHandle());
     }
 
-    private static void killTree(Process process) {
+    static void killTree(ProcessHandle process) {
         if (process.isAlive()) {
             List<ProcessHandle> children = process.descendants().toList();
             process.destroyForcibly();

@@ -1,6 +1,7 @@
 package lamplighter.box.process;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * A way to run apps. Every run that is started or adopted is reported gone exactly once, and only when nothing of it
@@ -18,6 +19,9 @@ public interface Runner {
 
     /** Never thaws first. */
     void kill(int run);
+
+    /** Whether the run is found alive after this call. Answers for one run come in the order of the questions. */
+    void confirm(int run, Consumer<Boolean> stillRuns);
 
     void setFrozen(boolean frozen);
 

@@ -2,10 +2,14 @@ package lamplighter.transport.http;
 
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import lamplighter.transport.net.Sockets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first.
@@ -69,12 +73,34 @@ final class Lender {
         }
         while (line.dialing < Math.min(line.mayDial, line.waiting.size())) {
             line.dialing++;
-            Future<Channel> dial = loop.dial(upstream);
+            Future<Channel> dial = checked(loop.dial(upstream), upstream.check());
             dial.addListener(_ -> dialled(upstream, line, dial));
         }
         if (line.dialing == 0 && line.waiting.isEmpty()) {
             lines.remove(upstream, line);
         }
+    }
+
+    private Future<Channel> checked(Future<Channel> dial, Upstream.@Nullable Check check) {
+        if (check == null) {
+            return dial;
+        }
+        Promise<Channel> passed = loop.newPromise();
+        dial.addListener(_ -> {
+            if (!dial.isSuccess()) {
+                passed.setFailure(dial.cause());
+                return;
+            }
+            check.run(verdict -> {
+                if (verdict && dial.getNow().isActive()) {
+                    passed.setSuccess(dial.getNow());
+                } else {
+                    Sockets.closeNow(dial.getNow());
+                    passed.setFailure(new ConnectException("its address may have passed to another"));
+                }
+            });
+        });
+        return passed;
     }
 
     private void dialled(Upstream upstream, Line line, Future<Channel> dial) {

@@ -3,6 +3,7 @@ package lamplighter.transport.http;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -114,6 +115,10 @@ final class Loop {
 
     Limits limits() {
         return limits;
+    }
+
+    <T> Promise<T> newPromise() {
+        return eventLoop.newPromise();
     }
 
     Handler handler() {

@@ -1,5 +1,6 @@
 package lamplighter.transport.http;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,10 +9,29 @@ import org.jspecify.annotations.Nullable;
  * @param id tells apart two that follow each other at one address: incarnations of a box, or runs of an app
  * @param address {@code HOST:PORT}
  * @param key the fingerprint that a box must prove; null for an app, which speaks plain HTTP
+ * @param check stands in for a key, for an app whose address another may take
  */
-public record Upstream(String id, String address, @Nullable String key) {
+public record Upstream(
+        String id,
+        String address,
+        @Nullable String key,
+        @Nullable Check check) {
+    /** Decides whether a connection that has just been made leads to the upstream. It is unused until then. */
+    @FunctionalInterface
+    public interface Check {
+        void run(Consumer<Boolean> verdict);
+    }
+
+    public Upstream(String id, String address, @Nullable String key) {
+        this(id, address, key, null);
+    }
+
     public static Upstream app(String id, String address) {
-        return new Upstream(id, address, null);
+        return app(id, address, null);
+    }
+
+    public static Upstream app(String id, String address, @Nullable Check check) {
+        return new Upstream(id, address, null, check);
     }
 
     boolean isBox() {

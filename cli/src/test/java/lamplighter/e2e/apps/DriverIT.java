@@ -1,0 +1,121 @@
+package lamplighter.e2e.apps;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Apps that are no children of the guard, under the example driver. */
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class DriverIT {
+    @TempDir
+    Path dir;
+
+    private Cluster cluster;
+    private Daemon edge;
+
+    @BeforeEach
+    void aFleetWithNoBox() {
+        cluster = Cluster.start(dir);
+        cluster.ok("hosts", "add", "shop.test", "blog.test");
+        edge = cluster.edge("e");
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void appsDieWhenAgentAndGuardAreKilledTogether() throws IOException {
+        Daemon box = startBox("");
+        edge.served("shop.test");
+        edge.served("blog.test");
+        List<Long> apps = List.of(pidOf("shop.test"), pidOf("blog.test"));
+
+        killAgentAndGuard(box);
+
+        Probe.awaitGone(apps);
+    }
+
+    @Test
+    void theNextAgentRelievesASwitchThatIsStillAtWork() throws IOException {
+        Daemon box = startBox("[ -e broken ] && exit 1");
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+        long lastResort = guardOf(box)
+                .children()
+                .filter(child -> child.info().commandLine().orElse("").contains("dead-mans-switch"))
+                .findAny()
+                .orElseThrow()
+                .pid();
+        Path broken = Files.createFile(dir.resolve("broken"));
+        killAgentAndGuard(box);
+
+        startBox("[ -e broken ] && exit 1");
+        // Left alone, it would keep trying for two minutes.
+        await().atMost(PATIENCE.dividedBy(2)).until(() -> !Probe.isAlive(lastResort));
+        Files.delete(broken);
+
+        Probe.awaitGone(List.of(app));
+        edge.served("shop.test");
+    }
+
+    @Test
+    void anAddressThatHasPassedToAnotherAppGetsNoRequestOfTheFirst() throws IOException {
+        // As a container's address does, the port goes to the next app that starts after its holder has crashed.
+        startBox("""
+                [ "$1" = start ] && [ -e freed ] && PORT=$(cat freed) && rm freed
+                [ "$1" = start ] && [ ! -e first ] && PORT=$(python3 -c '
+                import socket
+                with socket.create_server(("127.0.0.1", 0)) as s: print(s.getsockname()[1])') && echo $PORT >first
+                """);
+        edge.served("shop.test");
+        long crashed = pidOf("shop.test");
+        ProcessHandle.of(crashed).orElseThrow().destroyForcibly();
+        await().atMost(PATIENCE).until(() -> !Probe.isAlive(crashed));
+        Files.copy(dir.resolve("first"), dir.resolve("freed"));
+        edge.served("blog.test");
+
+        assertThat(edge.served("shop.test").path("app").asText()).isEqualTo("shop.test");
+    }
+
+    /** The preamble is run in the test's folder before each call of the example driver. */
+    private Daemon startBox(String preamble) throws IOException {
+        Path driver = Files.writeString(
+                Files.createTempFile(dir, "driver", ""),
+                "#!/bin/sh\ncd '" + dir + "'\n" + preamble + "\nexec '" + Probe.EXAMPLE + "/driver.py' \"$1\"\n");
+        Files.setPosixFilePermissions(driver, PosixFilePermissions.fromString("rwx------"));
+        return cluster.box("a", "--app-driver=" + driver, "--app-env=DRIVER_DIR=" + dir.resolve("records"), Probe.PATH);
+    }
+
+    private static void killAgentAndGuard(Daemon box) {
+        List<ProcessHandle> both = List.of(box.process().toHandle(), guardOf(box));
+        Daemon.signal("STOP", both);
+        Daemon.signal("KILL", both);
+        box.process().onExit().join();
+    }
+
+    private static ProcessHandle guardOf(Daemon box) {
+        return box.process().children().findAny().orElseThrow();
+    }
+
+    private long pidOf(String app) throws IOException {
+        return Long.parseLong(Files.readString(dir.resolve("records/a").resolve(app)));
+    }
+}
