@@ -21,6 +21,9 @@ public interface Reader {
     /** Each request again, in the order in which they ended. */
     default void exchange(Exchange exchange) {}
 
+    /** In place of {@link #exchange}, for a request that the drill itself lost. It shows neither darkness nor light. */
+    default void lostByDrill(Exchange exchange) {}
+
     /** There is no more. */
     default void finish() {}
 }

@@ -46,10 +46,10 @@ public final class Edges {
         return up;
     }
 
-    void ask(Http http, long due, Kind kind, Edge edge, String hostname, Consumer<Exchange> then) {
+    void ask(Sender sender, long timeout, long due, Kind kind, Edge edge, String hostname, Consumer<Exchange> then) {
         var request =
                 new Http.Request(edge.listen(), kind == Kind.WRITE ? "POST" : "GET", "/", Map.of("Host", hostname), "");
-        http.send(request, reply -> {
+        sender.send(request, timeout, reply -> {
             Answer answer = answer(reply);
             Exchange exchange = recorder.exchange(now -> new Exchange(due, now, kind, edge.name(), hostname, answer));
             if (answer.ok()) {

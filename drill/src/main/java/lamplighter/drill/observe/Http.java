@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -42,10 +43,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An open-loop HTTP/1.1 client on one thread. A request never queues and is never sent twice: it takes an idle
- * connection or opens one. At {@code mostInFlight}, the oldest request is given up to make room.
+ * connection or opens one. At {@code mostInFlight}, the oldest request is abandoned to make room.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-public final class Http implements AutoCloseable {
+public final class Http implements Sender, AutoCloseable {
     private static final int MOST_BODY_BYTES = 256 << 20;
     private static final int MOST_IDLE_PER_ADDRESS = 256;
 
@@ -73,6 +74,10 @@ public final class Http implements AutoCloseable {
 
     /** A reply, or its absence as one of {@link Answer}'s statuses. */
     public record Reply(int status, String refusal, String date, String body) {
+        static Reply none(int status) {
+            return new Reply(status, "", "", "");
+        }
+
         public boolean ok() {
             return status / 100 == 2;
         }
@@ -91,7 +96,12 @@ public final class Http implements AutoCloseable {
 
     /** Sends from any thread. {@code then} runs exactly once, on this client's thread. */
     public void send(Request request, Consumer<Reply> then) {
-        run(() -> start(new Call(request, then)));
+        send(request, timeout, then);
+    }
+
+    @Override
+    public void send(Request request, long patience, Consumer<Reply> then) {
+        run(() -> start(new Call(request, patience, then)));
     }
 
     /** Sends, and waits for the reply. */
@@ -99,15 +109,6 @@ public final class Http implements AutoCloseable {
         var reply = new CompletableFuture<Reply>();
         send(request, reply::complete);
         return reply.join();
-    }
-
-    /** Waits until every request sent so far has ended. */
-    void settle() throws InterruptedException {
-        long sentBy = Time.now();
-        while (CompletableFuture.supplyAsync(() -> !inFlight.isEmpty() && inFlight.getFirst().began <= sentBy, loop)
-                .join()) {
-            Time.sleep(20 * Time.MILLISECOND);
-        }
     }
 
     /** Runs a task on this client's thread. */
@@ -122,7 +123,7 @@ public final class Http implements AutoCloseable {
 
     private void start(Call call) {
         if (inFlight.size() >= mostInFlight) {
-            inFlight.getFirst().giveUp();
+            inFlight.getFirst().close(Answer.ABANDONED);
         }
         inFlight.add(call);
         Connection connection = idleTo(call.request.to()).pollLast();
@@ -154,10 +155,18 @@ public final class Http implements AutoCloseable {
         connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
                 connecting.channel().pipeline().get(Connection.class).send(call);
+            } else if (isOwnShortage(connecting)) {
+                call.close(Answer.DROPPED);
             } else {
                 call.giveUp();
             }
         });
+    }
+
+    /** This process had no descriptor for the socket, or this machine no port (EADDRNOTAVAIL). */
+    private static boolean isOwnShortage(ChannelFuture failed) {
+        return failed.cause() instanceof ChannelException
+                || String.valueOf(failed.cause().getMessage()).contains("Cannot assign requested address");
     }
 
     private ArrayDeque<Connection> idleTo(InetSocketAddress address) {
@@ -166,9 +175,7 @@ public final class Http implements AutoCloseable {
 
     private void expire() {
         long now = Time.now();
-        while (!inFlight.isEmpty() && inFlight.getFirst().began + timeout < now) {
-            inFlight.getFirst().giveUp();
-        }
+        inFlight.stream().filter(call -> call.deadline < now).toList().forEach(Call::giveUp);
         for (ArrayDeque<Connection> connections : List.copyOf(idle.values())) {
             while (!connections.isEmpty() && connections.getFirst().idleSince + LONGEST_IDLE < now) {
                 connections.removeFirst().channel.close();
@@ -185,13 +192,14 @@ public final class Http implements AutoCloseable {
     private final class Call {
         final Request request;
         final Consumer<Reply> then;
-        final long began = Time.now();
+        final long deadline;
         boolean written;
 
         @Nullable
         Channel channel;
 
-        Call(Request request, Consumer<Reply> then) {
+        Call(Request request, long patience, Consumer<Reply> then) {
+            deadline = Time.now() + patience;
             this.request = request;
             this.then = then;
         }
@@ -203,7 +211,11 @@ public final class Http implements AutoCloseable {
         }
 
         void giveUp() {
-            end(new Reply(written ? Answer.NO_REPLY : Answer.NOT_SENT, "", "", ""));
+            close(written ? Answer.NO_REPLY : Answer.NOT_SENT);
+        }
+
+        void close(int status) {
+            end(Reply.none(status));
             if (channel != null && channel.isRegistered()) {
                 channel.close();
             }

@@ -113,8 +113,9 @@ public final class Observer implements AutoCloseable {
     public void run(long start, long end) throws InterruptedException {
         recorder.note(new Note.Started(start));
         views.start();
+        prober.takeLongestLag();
         traffic.run(start, end, 1);
-        recorder.note(new Note.Ended(end, traffic.longestLag()));
+        recorder.note(new Note.Ended(end, Math.max(traffic.longestLag(), prober.takeLongestLag())));
         traffic.settle();
         edges.up().stream().limit(1).forEach(edge -> readEach(edge, traffic.written()));
     }
@@ -144,7 +145,7 @@ public final class Observer implements AutoCloseable {
     /** Probes one hostname of every box, to see when all are served again. */
     public void bucketReturned() {
         views.hurry();
-        prober.expect(directory.oneHostnamePerBox());
+        prober.expectThroughOneEdge(directory.oneHostnamePerBox());
     }
 
     /** Probes some of the hostnames that are about to be added, to see when they are first served. */

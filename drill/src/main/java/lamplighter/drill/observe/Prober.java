@@ -3,12 +3,15 @@ package lamplighter.drill.observe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.drill.observe.Directory.Owner;
@@ -19,36 +22,62 @@ import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Attachment.Edge;
 
 /**
- * Asks for each affected hostname through each edge until it is back. Probes follow a schedule and never wait for one
- * another. The rate is bounded, and goes first to where an answer is likeliest (see {@link Pace}). Probing less often
- * can only make a dark time look longer. Only the client's thread changes any state.
+ * Asks for each affected hostname through each edge until it is back. Probes follow a schedule. Their rate is bounded,
+ * and goes first to where an answer is likeliest (see {@link Pace}). So is the number that are open (see {@link Seat}):
+ * a probe that finds no seat waits its turn, and none is given up for another. Probing less often can only make a dark
+ * time look longer. Only the client's thread changes any state.
  */
 public final class Prober implements AutoCloseable {
-    private static final long TIMEOUT = 2 * Time.SECOND;
-    private static final int MOST_IN_FLIGHT = 3_000;
+    private static final long BRIEF = 2 * Time.SECOND;
+    private static final long LATE_CLAIM = 2 * Time.SECOND;
     private static final long TICK = 5 * Time.MILLISECOND;
 
-    private final Http http = new Http("probes", TIMEOUT, MOST_IN_FLIGHT);
+    private final Http http = new Http("probes", BRIEF, Integer.MAX_VALUE);
+    private final Map<Seat, Integer> taken = new EnumMap<>(Seat.class);
+    private final AtomicLong longestLag = new AtomicLong();
+    private long lastTick = Time.NEVER;
     private final Edges edges;
     private final Directory directory;
     private final Map<Pace, Queue<Turn>> turns = new EnumMap<>(Pace.class);
     private final Map<String, List<Pair>> pairsByHostname = new ConcurrentHashMap<>();
     private final Map<String, List<Watch>> watchesByBox = new HashMap<>();
 
+    /**
+     * A kind of open probe, with its own limit. At each pace but the slowest, a pair has one probe that waits as long as
+     * a client would: an edge that holds it answers at the very moment that the hostname is back.
+     */
+    enum Seat {
+        CLAIMED(2_000, Traffic.TIMEOUT),
+        EXPECTED(2_000, Traffic.TIMEOUT),
+        WAITING(1_200, BRIEF),
+        /** Sent beside a probe that is still open, in case that one hangs on a dead box. */
+        SPARE(300, BRIEF);
+
+        final int count;
+        final long timeout;
+
+        Seat(int count, long timeout) {
+            this.count = count;
+            this.timeout = timeout;
+        }
+    }
+
     /** In order of priority. A pace is served only while the tick has sent fewer probes than its limit. */
     private enum Pace {
         /** The store has a new binding for the hostname. */
-        CLAIMED(100 * Time.MILLISECOND, 12_000),
+        CLAIMED(100 * Time.MILLISECOND, 12_000, Seat.CLAIMED),
         /** The box was sealed or let go, or another of its hostnames is back. */
-        EXPECTED(100 * Time.MILLISECOND, 12_000),
+        EXPECTED(100 * Time.MILLISECOND, 6_000, Seat.EXPECTED),
         /** The box's lease may still be running. These probes hang, and each holds a connection. */
-        WAITING(Time.SECOND, 600);
+        WAITING(Time.SECOND, 600, Seat.WAITING);
 
         final long interval;
         final long perTick;
+        final Seat seat;
 
-        Pace(long interval, long perSecond) {
+        Pace(long interval, long perSecond, Seat seat) {
             this.interval = interval;
+            this.seat = seat;
             perTick = perSecond * TICK / Time.SECOND;
         }
     }
@@ -89,6 +118,7 @@ public final class Prober implements AutoCloseable {
         final String hostname;
         final Edge edge;
         final long generation;
+        final Set<Seat> open = EnumSet.noneOf(Seat.class);
         Pace pace;
         long due;
         boolean done;
@@ -116,6 +146,21 @@ public final class Prober implements AutoCloseable {
 
         long phase() {
             return Math.floorMod((hostname + edge.name()).hashCode() * 0x9E3779B97F4A7C15L, pace.interval);
+        }
+
+        /** Whether a probe of this pace is still waiting for its answer. */
+        boolean isAwaited() {
+            return pace != Pace.WAITING && open.contains(pace.seat);
+        }
+
+        void probe(Seat seat) {
+            taken.merge(seat, 1, Integer::sum);
+            open.add(seat);
+            edges.ask(http, seat.timeout, Time.now(), Kind.PROBE, edge, hostname, probe -> {
+                taken.merge(seat, -1, Integer::sum);
+                open.remove(seat);
+                answered(probe);
+            });
         }
 
         void answered(Exchange probe) {
@@ -172,10 +217,22 @@ public final class Prober implements AutoCloseable {
     }
 
     /** Probes these hostnames until each has answered once through each edge. */
-    public void expect(List<String> hostnames) {
+    void expect(List<String> hostnames) {
         var watch = new Watch(1);
         watch.pace = Pace.EXPECTED;
         http.run(() -> hostnames.forEach(hostname -> add(watch, hostname, 0)));
+    }
+
+    /** Probes these hostnames until each has answered once. They are dealt out among the edges that are up. */
+    void expectThroughOneEdge(List<String> hostnames) {
+        var watch = new Watch(1);
+        watch.pace = Pace.EXPECTED;
+        List<Edge> up = edges.up();
+        http.run(() -> {
+            for (int i = 0; i < hostnames.size() && !up.isEmpty(); i++) {
+                add(new Pair(watch, hostnames.get(i), up.get(i % up.size()), 0));
+            }
+        });
     }
 
     void sealed(String box) {
@@ -188,7 +245,12 @@ public final class Prober implements AutoCloseable {
 
     /** Sends one probe outside any watch. */
     void once(Edge edge, String hostname, Consumer<Exchange> then) {
-        edges.ask(http, Time.now(), Kind.PROBE, edge, hostname, then);
+        edges.ask(http, Traffic.TIMEOUT, Time.now(), Kind.PROBE, edge, hostname, then);
+    }
+
+    /** The longest that this client's thread was late since the last call. */
+    long takeLongestLag() {
+        return longestLag.getAndSet(0);
     }
 
     boolean isProbing(String hostname) {
@@ -200,15 +262,15 @@ public final class Prober implements AutoCloseable {
     }
 
     private void add(Watch watch, String hostname, long generation) {
-        if (!ProbeSample.includes(hostname, watch.oneIn)) {
-            return;
+        if (ProbeSample.includes(hostname, watch.oneIn)) {
+            edges.all().forEach(edge -> add(new Pair(watch, hostname, edge, generation)));
         }
-        for (Edge edge : edges.all()) {
-            var pair = new Pair(watch, hostname, edge, generation);
-            watch.pairs.add(pair);
-            pairsByHostname.computeIfAbsent(hostname, _ -> new ArrayList<>()).add(pair);
-            pair.schedule(Time.now() + pair.phase());
-        }
+    }
+
+    private void add(Pair pair) {
+        pair.watch.pairs.add(pair);
+        pairsByHostname.computeIfAbsent(pair.hostname, _ -> new ArrayList<>()).add(pair);
+        pair.schedule(Time.now() + pair.phase());
     }
 
     private void moved(List<String> hostnames, Owner owner) {
@@ -225,20 +287,11 @@ public final class Prober implements AutoCloseable {
 
     private void tick() {
         long now = Time.now();
+        longestLag.accumulateAndGet(now - lastTick - TICK, Math::max);
+        lastTick = now;
         int sent = 0;
         for (Pace pace : Pace.values()) {
-            Queue<Turn> queue = turnsAt(pace);
-            while (sent < pace.perTick && !queue.isEmpty() && queue.element().due() <= now) {
-                Turn turn = queue.remove();
-                Pair pair = turn.pair();
-                if (!pair.done && pair.pace == pace) {
-                    pair.schedule(now + pace.interval);
-                    if (edges.up().contains(pair.edge)) {
-                        once(pair.edge, pair.hostname, pair::answered);
-                        sent++;
-                    }
-                }
-            }
+            sent += serve(pace, pace.perTick - sent, now);
         }
         watchesByBox.values().removeIf(watches -> {
             watches.removeIf(watch -> isOver(watch, now));
@@ -246,12 +299,37 @@ public final class Prober implements AutoCloseable {
         });
     }
 
+    /** Sends the probes that are due, the longest due first, and returns how many. */
+    private int serve(Pace pace, long most, long now) {
+        Queue<Turn> queue = turnsAt(pace);
+        int sent = 0;
+        while (sent < most
+                && (isFree(pace.seat) || (pace != Pace.WAITING && isFree(Seat.SPARE)))
+                && !queue.isEmpty()
+                && queue.element().due() <= now) {
+            Pair pair = queue.remove().pair();
+            if (!pair.done && pair.pace == pace) {
+                pair.schedule(now + pace.interval);
+                Seat seat = isFree(pace.seat) && !pair.isAwaited() ? pace.seat : Seat.SPARE;
+                if (isFree(seat) && edges.up().contains(pair.edge)) {
+                    pair.probe(seat);
+                    sent++;
+                }
+            }
+        }
+        return sent;
+    }
+
+    private boolean isFree(Seat seat) {
+        return taken.getOrDefault(seat, 0) < seat.count;
+    }
+
     /** A watch stays for a moment even with nothing to probe, since a late claim may still add to it. */
     private static boolean isOver(Watch watch, long now) {
         while (!watch.pairs.isEmpty() && watch.pairs.getLast().done) {
             watch.pairs.removeLast();
         }
-        return watch.pairs.isEmpty() && now > watch.since + TIMEOUT;
+        return watch.pairs.isEmpty() && now > watch.since + LATE_CLAIM;
     }
 
     private List<Pair> pairsOf(String hostname) {

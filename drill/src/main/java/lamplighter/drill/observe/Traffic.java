@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import lamplighter.drill.record.Exchange.Kind;
 import lamplighter.drill.record.Time;
@@ -17,11 +16,10 @@ final class Traffic implements AutoCloseable {
     /** Longer than an edge holds a request. */
     static final long TIMEOUT = 30 * Time.SECOND;
 
-    private static final int MOST_IN_FLIGHT = 7_000;
     private static final long LONGEST_WARM_UP = 60 * Time.SECOND;
     private static final long SLOW = 100 * Time.MILLISECOND;
 
-    private final Http http = new Http("traffic", TIMEOUT, MOST_IN_FLIGHT);
+    private final Senders senders;
     private final Scenario.Traffic shape;
     private final Popularity popularity;
     private final Edges edges;
@@ -30,13 +28,14 @@ final class Traffic implements AutoCloseable {
     private final LongAdder sent = new LongAdder();
     private final LongAdder failed = new LongAdder();
     private final LongAdder slowReads = new LongAdder();
-    private final AtomicLong longestLag = new AtomicLong();
 
     Traffic(Scenario.Traffic shape, Popularity popularity, Edges edges, long seed) {
         this.shape = shape;
         this.popularity = popularity;
         this.edges = edges;
         random = new Random(~seed);
+        senders = new Senders(
+                Math.round((shape.rps() + surveyRps(shape)) * Time.seconds(TIMEOUT)), Senders.descriptorLimit());
     }
 
     static double surveyRps(Scenario.Traffic shape) {
@@ -49,12 +48,14 @@ final class Traffic implements AutoCloseable {
      */
     void warmUp() throws InterruptedException {
         long deadline = Time.now() + LONGEST_WARM_UP;
+        senders.setWarmingUp(true);
         for (double share = 0.125; share <= 1 && Time.now() < deadline; ) {
             slowReads.reset();
             run(Time.NEVER, Time.now() + Time.SECOND, share);
             settle();
             share *= slowReads.sum() <= share * (shape.rps() + surveyRps(shape)) / 20 ? 2 : 1;
         }
+        senders.setWarmingUp(false);
     }
 
     /** Sends a share of the rate from now until {@code end}. Requests before {@code start} are not counted. */
@@ -97,8 +98,8 @@ final class Traffic implements AutoCloseable {
         if (kind == Kind.WRITE) {
             written.add(hostname);
         }
-        edges.ask(http, due, kind, choices.get(random.nextInt(choices.size())), hostname, exchange -> {
-            if (counted && !exchange.ok()) {
+        edges.ask(senders, TIMEOUT, due, kind, choices.get(random.nextInt(choices.size())), hostname, exchange -> {
+            if (counted && !exchange.ok() && !exchange.answer().lostByDrill()) {
                 failed.increment();
             }
             if (kind != Kind.WRITE && exchange.took() > SLOW) {
@@ -107,12 +108,12 @@ final class Traffic implements AutoCloseable {
         });
         if (counted) {
             sent.increment();
-            http.run(() -> longestLag.accumulateAndGet(Time.now() - due, Math::max));
+            senders.late(Time.now() - due);
         }
     }
 
     void settle() throws InterruptedException {
-        http.settle();
+        senders.settle();
     }
 
     /** Every hostname that was sent a POST. */
@@ -129,11 +130,11 @@ final class Traffic implements AutoCloseable {
     }
 
     long longestLag() {
-        return longestLag.get();
+        return senders.longestLag();
     }
 
     @Override
     public void close() {
-        http.close();
+        senders.close();
     }
 }

@@ -23,15 +23,21 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
     /**
      * What came back. Only a 200 has an app, box, generation and count.
      *
-     * @param status the HTTP status, or {@link #NOT_SENT} or {@link #NO_REPLY}
+     * @param status the HTTP status, or one of the constants here
      * @param refusal the {@code Lamplighter-Refused} header, or empty
      */
     public record Answer(int status, String refusal, String app, String box, long generation, long count) {
-        /** No connection could be made. */
+        /** The edge took no connection. */
         public static final int NOT_SENT = -1;
 
-        /** The connection broke, or the drill stopped waiting. */
+        /** The connection broke, or the request's time ran out. */
         public static final int NO_REPLY = 0;
+
+        /** The drill had no room to send it. */
+        public static final int DROPPED = -2;
+
+        /** It may have been sent, but the drill could not wait for the reply. */
+        public static final int ABANDONED = -3;
 
         public static Answer failed(int status, String refusal) {
             return new Answer(status, refusal, "", "", -1, -1);
@@ -43,12 +49,17 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
 
         /** Whether it is certain that no app saw the request. */
         public boolean unseen() {
-            return status == NOT_SENT || !refusal.isEmpty();
+            return status == NOT_SENT || status == DROPPED || !refusal.isEmpty();
+        }
+
+        /** Whether the drill itself failed, so that this says nothing of the fleet. */
+        public boolean lostByDrill() {
+            return status == DROPPED || status == ABANDONED;
         }
 
         public String outcome() {
             return switch (status) {
-                case NOT_SENT -> "not_sent";
+                case NOT_SENT -> "no_connection";
                 case NO_REPLY -> "no_reply";
                 default -> (status + " " + refusal).strip();
             };

@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
 /** Which hostnames are probed when there are too many to probe them all. The drill and the check must agree. */
 public final class ProbeSample {
     /** The most pairs of hostname and edge that one blow may set probing. */
-    private static final int MOST_PAIRS = 60_000;
+    private static final int MOST_PAIRS = 6_000;
 
     private static final int MOST_ADDED = 10;
 

@@ -32,8 +32,7 @@ final class DarkFigures implements Figures {
         List<Darkness.Victim> stopped = victims.stream()
                 .filter(victim -> victim.fault.action().stopsAtOnce())
                 .toList();
-        report.set(
-                "dark_s", darkTimes(stopped.isEmpty() ? victims : stopped).put("never_asked", darkness.neverAsked()));
+        report.set("dark_s", darkTimes(stopped.isEmpty() ? victims : stopped));
         ObjectNode byAction = report.putObject("dark_by_action");
         victims.stream()
                 .collect(Collectors.groupingBy(victim -> victim.fault.action(), TreeMap::new, Collectors.toList()))
@@ -49,23 +48,33 @@ final class DarkFigures implements Figures {
                         .put("event", event)
                         .put("do", group.getFirst().fault.action().toString())
                         .put("at_s", run.second(group.getFirst().fault.at()))
-                        .put("probed_one_in", group.getFirst().fault.probeOneIn())
                         .setAll(darkTimes(group)));
         report.put("all_rebound_s", allRebound(stopped));
     }
 
     private ObjectNode darkTimes(List<Darkness.Victim> victims) {
         var dark = new Distribution();
+        var least = new Distribution();
         var resolution = new Distribution();
         int neverBack = 0;
         for (Darkness.Victim victim : victims) {
             for (Darkness.Pair pair : victim.pairs) {
                 dark.add(pair.darkTime());
+                least.add(pair.leastDarkTime());
                 resolution.add(pair.resolution);
                 neverBack += pair.neverBack() ? 1 : 0;
             }
         }
-        return dark.toJson()
+        ObjectNode json = dark.toJson();
+        json.set("at_least", least.toJson().without("samples"));
+        return json.put(
+                        "probed_one_in",
+                        victims.stream()
+                                .mapToInt(victim -> victim.fault.probeOneIn())
+                                .reduce(1, Math::max))
+                .put(
+                        "unmeasured",
+                        victims.stream().mapToInt(victim -> victim.unmeasured).sum())
                 .put("boxes", victims.size())
                 .put("never_back", neverBack)
                 .put("probe_gap_p99", resolution.percentile(0.99))

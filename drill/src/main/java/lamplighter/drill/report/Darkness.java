@@ -32,18 +32,23 @@ final class Darkness implements Reader {
     /** A claim that was on its way when its box was hit still lands within this. */
     private static final long LATE_CLAIM = 2 * Time.SECOND;
 
+    /** What could be back only this late in the run, and was not seen back, counts as never back. */
+    private static final long TIME_TO_ASK = Time.SECOND;
+
     private final Run run;
     private final Ledger ledger;
     private final List<Victim> victims = new ArrayList<>();
     private final Map<String, List<Pair>> pairsByHostname = new HashMap<>();
     private final Map<Integer, List<Span>> sampledSpans = new HashMap<>();
-    private long neverAsked;
 
     /** A box under one fault. */
     static final class Victim {
         final Fault fault;
         final List<Tenure> tenures;
         final List<Pair> pairs = new ArrayList<>();
+        /** The pairs that the drill did not ask for once they could have been back. They are not in {@link #pairs}. */
+        int unmeasured;
+
         private long lastAnswer;
         private boolean noticed;
         private boolean refused;
@@ -64,12 +69,13 @@ final class Darkness implements Reader {
         final String edge;
         long backAt = Time.NEVER;
         boolean moved;
-        private boolean asked;
 
         /** The time between sending the last request that failed and the one that succeeded. */
         long resolution;
 
         private long lastFailureSent;
+        private long lastUnservedAt;
+        private long heldUntil;
 
         Pair(Victim victim, Tenure tenure, String hostname, String edge) {
             this.victim = victim;
@@ -93,6 +99,27 @@ final class Darkness implements Reader {
             return neverBack() ? run.length() : dark().length();
         }
 
+        /** The true dark time lies between this and {@link #darkTime}, however seldom the drill asked. */
+        long leastDarkTime() {
+            long claimed = moved ? tenure.nextClaimAt() : 0;
+            long until = neverBack() && couldBeBackAt() > run.end()
+                    ? run.end()
+                    : Math.max(Math.max(lastFailureSent, claimed), heldUntil);
+            return Math.clamp(until - dark().from(), 0, darkTime());
+        }
+
+        /** When the store had a new owner for it, or the fault was lifted from a box that kept it. */
+        private long couldBeBackAt() {
+            long lifted = victim.fault.span().to();
+            return tenure.owner().sealedAt() < lifted ? tenure.nextClaimAt() : Math.min(tenure.nextClaimAt(), lifted);
+        }
+
+        /** Nothing shows that it came back, and nothing that it did not. */
+        private boolean isUnmeasured() {
+            long since = couldBeBackAt();
+            return backAt == Time.NEVER && since + TIME_TO_ASK < run.end() && lastUnservedAt < since;
+        }
+
         /** Whether its requests only waited: none was turned away, and the same owner answered in the end. */
         boolean onlyWaited() {
             return !victim.refused && !moved && !neverBack();
@@ -101,19 +128,20 @@ final class Darkness implements Reader {
         private void see(Exchange exchange) {
             Fault fault = victim.fault;
             boolean afterFault = exchange.sent() >= fault.at();
-            asked |= afterFault;
             if (afterFault && (!exchange.ok() || (exchange.kind() != Kind.WRITE && exchange.took() > WAITED))) {
                 victim.noticed = true;
                 victim.refused |= !exchange.ok() && exchange.answer().status() > 0;
             }
             if (!exchange.ok()) {
                 lastFailureSent = Math.max(lastFailureSent, exchange.sent());
+                lastUnservedAt = exchange.done();
                 return;
             }
             moved = exchange.answer().generation() > tenure.generation();
             if (moved || exchange.done() >= fault.span().to()) {
-                asked = true;
                 backAt = exchange.done();
+                // A request that was already waiting when the hostname could first be back saw the very moment.
+                heldUntil = exchange.sent() <= couldBeBackAt() ? backAt : 0;
                 resolution = Math.max(0, exchange.sent() - Math.max(lastFailureSent, fault.at()));
             } else if (!fault.action().stopsAtOnce()) {
                 victim.lastAnswer = exchange.done();
@@ -188,9 +216,12 @@ final class Darkness implements Reader {
         for (Pair pair : pairsByHostname.getOrDefault(exchange.hostname(), List.of())) {
             if (pair.backAt == Time.NEVER
                     && pair.edge.equals(exchange.edge())
-                    && exchange.done() > pair.victim.fault.at()
-                    && exchange.done() <= run.end()) {
-                pair.see(exchange);
+                    && exchange.done() > pair.victim.fault.at()) {
+                if (exchange.done() <= run.end()) {
+                    pair.see(exchange);
+                } else if (exchange.sent() <= run.end() && (!exchange.ok() || exchange.took() > WAITED)) {
+                    pair.lastUnservedAt = run.end();
+                }
             }
         }
     }
@@ -199,17 +230,14 @@ final class Darkness implements Reader {
     public void finish() {
         for (Victim victim : victims) {
             victim.pairs.removeIf(Pair::isMoot);
-            neverAsked += victim.pairs.stream().filter(pair -> !pair.asked).count();
+            int affected = victim.pairs.size();
+            victim.pairs.removeIf(Pair::isUnmeasured);
+            victim.unmeasured = affected - victim.pairs.size();
         }
     }
 
     List<Victim> victims() {
         return victims;
-    }
-
-    /** Pairs for which no request was sent. They count as never back, so the drill's own gaps cannot flatter a fleet. */
-    long neverAsked() {
-        return neverAsked;
     }
 
     /**

@@ -3,6 +3,7 @@ package lamplighter.drill.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,14 +12,21 @@ import lamplighter.drill.history.Fault;
 import lamplighter.drill.history.Ledger;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Span;
+import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
 import lamplighter.drill.record.Time;
 
-/** For each outage of the bucket: what readers noticed, and how soon after its end every box served again. */
+/**
+ * For each outage of the bucket: what readers noticed, and how soon after its end all was served again. That is the
+ * first moment at which every box has answered and no read is left waiting, and after which no read fails or waits
+ * for over a second. Shorter waits that begin later are counted apart: a busy machine makes them at any time.
+ */
 final class OutageFigures implements Figures {
     /** What happens within this of an outage's end is put down to it, unless another fault comes first. */
     private static final long AFTERMATH = 30 * Time.SECOND;
+
+    private static final long RELAPSE = Time.SECOND;
 
     private final Run run;
     private final Ledger ledger;
@@ -29,34 +37,57 @@ final class OutageFigures implements Figures {
         final Span window;
         final Distribution waits = new Distribution();
         final Set<String> servedAgain = new HashSet<>();
-        long allServedAt;
+        final List<Span> slow = new ArrayList<>();
+        long everyBoxServedAt;
+        long lastTrouble;
+        long reads;
         long failedReads;
         long failedWrites;
+        long failedSurveys;
+        long waited;
+        long lostByDrill;
 
         Outage(Span away, Span window) {
             this.away = away;
             this.window = window;
-            allServedAt = away.to();
+            everyBoxServedAt = away.to();
         }
 
         void see(Exchange exchange) {
-            boolean probe = exchange.kind() == Kind.PROBE;
             if (exchange.kind() == Kind.WRITE) {
                 failedWrites += exchange.ok() ? 0 : 1;
                 return;
             }
-            if (exchange.ok() && !probe) {
+            reads += exchange.kind() == Kind.READ ? 1 : 0;
+            if (!exchange.ok()) {
+                failedReads += exchange.kind() == Kind.READ ? 1 : 0;
+                failedSurveys += exchange.kind() == Kind.SURVEY ? 1 : 0;
+                lastTrouble = Math.max(lastTrouble, exchange.sent());
+                return;
+            }
+            if (exchange.kind() != Kind.PROBE) {
                 waits.add(exchange.took());
             }
-            failedReads += exchange.kind() == Kind.READ && !exchange.ok() ? 1 : 0;
-            boolean boxIsBack = exchange.ok()
-                    && exchange.done() >= away.to()
-                    && servedAgain.add(exchange.answer().box());
-            if (boxIsBack || (exchange.ok() && exchange.took() > Darkness.WAITED)) {
-                allServedAt = Math.max(allServedAt, exchange.done());
-            } else if (!exchange.ok()) {
-                allServedAt = Math.max(allServedAt, exchange.sent());
+            if (exchange.took() > Darkness.WAITED) {
+                slow.add(new Span(exchange.sent(), exchange.done()));
+                waited += exchange.kind() == Kind.READ ? 1 : 0;
+                lastTrouble = Math.max(lastTrouble, exchange.took() > RELAPSE ? exchange.done() : 0);
             }
+            if (exchange.done() >= away.to()
+                    && servedAgain.add(exchange.answer().box())) {
+                everyBoxServedAt = exchange.done();
+            }
+        }
+
+        long allServedAt() {
+            long moment = Math.max(everyBoxServedAt, lastTrouble);
+            slow.sort(Comparator.comparingLong(Span::from));
+            for (Span wait : slow) {
+                if (wait.from() <= moment) {
+                    moment = Math.max(moment, wait.to());
+                }
+            }
+            return moment;
         }
     }
 
@@ -76,31 +107,54 @@ final class OutageFigures implements Figures {
 
     @Override
     public void exchange(Exchange exchange) {
-        for (Outage outage : outages) {
-            if (outage.window.overlaps(exchange.sent(), exchange.sent())
-                    && run.isListed(exchange.hostname(), exchange.done())) {
-                outage.see(exchange);
-            }
-        }
+        around(exchange).forEach(outage -> outage.see(exchange));
+    }
+
+    @Override
+    public void lostByDrill(Exchange exchange) {
+        around(exchange).forEach(outage -> outage.lostByDrill++);
+    }
+
+    private List<Outage> around(Exchange exchange) {
+        return outages.stream()
+                .filter(outage -> outage.window.overlaps(exchange.sent(), exchange.sent())
+                        && run.isListed(exchange.hostname(), exchange.done()))
+                .toList();
     }
 
     @Override
     public void writeTo(ObjectNode report) {
         ArrayNode list = report.putArray("outages");
         for (Outage outage : outages) {
+            List<Tenure> claims = ledger.tenures().stream()
+                    .filter(tenure -> outage.window.overlaps(tenure.claimedAt(), tenure.claimedAt()))
+                    .toList();
+            long allServedAt = outage.allServedAt();
             list.addObject()
                     .put("at_s", run.second(outage.away.from()))
                     .put("away_s", Time.seconds(outage.away.length()))
+                    .put("reads", outage.reads)
                     .put("failed_reads", outage.failedReads)
                     .put("failed_writes", outage.failedWrites)
+                    .put("failed_surveys", outage.failedSurveys)
+                    .put("dropped_by_drill", outage.lostByDrill)
+                    .put("waited_reads", outage.waited)
                     .put("longest_read_wait_s", outage.waits.max())
-                    .put("all_served_again_s", Time.seconds(outage.allServedAt - outage.away.to()))
                     .put("boxes_seen_serving", outage.servedAgain.size())
+                    .put("every_box_served_s", Time.seconds(outage.everyBoxServedAt - outage.away.to()))
+                    .put("all_served_again_s", Time.seconds(allServedAt - outage.away.to()))
                     .put(
-                            "claims",
-                            ledger.tenures().stream()
-                                    .filter(tenure -> outage.window.overlaps(tenure.claimedAt(), tenure.claimedAt()))
-                                    .count());
+                            "later_short_waits",
+                            outage.slow.stream()
+                                    .filter(wait -> wait.to() > allServedAt)
+                                    .count())
+                    .put("claims", claims.size())
+                    .put(
+                            "moves",
+                            claims.stream()
+                                    .mapToInt(claim -> run.hostnamesOf(claim.slot(), claim.claimedAt())
+                                            .size())
+                                    .sum());
         }
     }
 }

@@ -19,6 +19,8 @@ final class RequestFigures implements Figures {
     private final Distribution metHandover = new Distribution();
     private final Map<String, Long> failures = new TreeMap<>();
     private long probes;
+    private long lost;
+    private long lostProbes;
 
     private static final class Tally {
         final Distribution latency = new Distribution();
@@ -55,6 +57,15 @@ final class RequestFigures implements Figures {
         }
     }
 
+    @Override
+    public void lostByDrill(Exchange exchange) {
+        if (run.covers(exchange.sent())) {
+            boolean traffic = exchange.kind() == Kind.READ || exchange.kind() == Kind.WRITE;
+            lost += traffic ? 1 : 0;
+            lostProbes += traffic ? 0 : 1;
+        }
+    }
+
     private boolean metHandover(Exchange exchange) {
         Integer slot = run.slotOf(exchange.hostname());
         return slot != null
@@ -73,6 +84,8 @@ final class RequestFigures implements Figures {
                 .put("writes", writes.sent)
                 .put("failed_writes", writes.failed)
                 .put("probes_and_surveys", probes)
+                .put("dropped_by_drill", lost)
+                .put("probes_and_surveys_dropped_by_drill", lostProbes)
                 .put("drill_send_lag_max_s", Time.seconds(run.sendLag()));
         failures.forEach(requests.putObject("failures")::put);
         requests.set("read_latency_s", reads.latency.toJson());

@@ -45,6 +45,11 @@ final class Verdict {
                     "WARNING",
                     "the drill itself fell {/requests/drill_send_lag_max_s} s behind: this machine is too busy for these figures");
         }
+        if (report.at("/requests/dropped_by_drill").asLong() > 0) {
+            line(
+                    "WARNING",
+                    "the drill dropped {/requests/dropped_by_drill} requests itself: the load was less than stated");
+        }
         line(
                 "requests",
                 "{/requests/sent} sent; {/requests/failed_reads} reads and {/requests/failed_writes} writes failed");
@@ -59,19 +64,39 @@ final class Verdict {
                     "{/usage/box/pss_mb/end/median} MB and {/usage/box/cpu_cores/median} of a core, with its guard");
         }
         for (int i = 0; i < report.path("outages").size(); i++) {
-            line(
-                    "outage",
-                    ("{@away_s} s: {@failed_reads} reads failed, the longest waited {@longest_read_wait_s} s; "
-                                    + "all served {@all_served_again_s} s after it")
-                            .replace("@", "/outages/" + i + "/"));
+            outage("/outages/" + i + "/");
         }
-        report.path("dark_by_action")
-                .fieldNames()
-                .forEachRemaining(action -> line(
-                        "dark",
-                        action
-                                + " of {@boxes} boxes: p50 {@p50} s, p99 {@p99} s, max {@max} s; {@never_back} of {@samples} never back"
-                                        .replace("@", "/dark_by_action/" + action + "/")));
+        report.path("dark_by_action").fieldNames().forEachRemaining(this::dark);
+    }
+
+    private void outage(String path) {
+        line(
+                "outage",
+                "{@away_s} s: {@failed_reads} of {@reads} reads failed; {@waited_reads} waited over 0.25 s, up to {@longest_read_wait_s} s"
+                        .replace("@", path));
+        line(
+                "",
+                ("{@boxes_seen_serving} boxes served within {@every_box_served_s} s of its end, "
+                                + "and all was served within {@all_served_again_s} s; {@moves} hostnames moved")
+                        .replace("@", path));
+    }
+
+    private void dark(String action) {
+        String path = "/dark_by_action/" + action + "/";
+        line(
+                "dark",
+                action
+                        + " of {@boxes} boxes: p50 {@p50} s, p99 {@p99} s, max {@max} s; {@never_back} of {@samples} never back"
+                                .replace("@", path));
+        line(
+                "",
+                "the true p99 is at least {@at_least/p99} s; 1 hostname in {@probed_one_in} was probed"
+                        .replace("@", path));
+        if (report.at(path + "unmeasured").asLong() > 0) {
+            line(
+                    "WARNING",
+                    action + ": {@unmeasured} samples are missing, since the drill did not ask".replace("@", path));
+        }
     }
 
     private void promises() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.drill.record.Exchange;
@@ -34,7 +35,7 @@ class ObservingTest {
 
             assertThat(http.call(Http.Request.get(edge.address(), "/")).status())
                     .isEqualTo(200);
-            assertThat(oldest.join().status()).isEqualTo(Answer.NO_REPLY);
+            assertThat(oldest.join().status()).isEqualTo(Answer.ABANDONED);
             assertThat(newer).isNotDone();
         }
     }
@@ -80,6 +81,63 @@ class ObservingTest {
         dir.eachExchange(recorded::add);
         assertThat(recorded).map(probe -> probe.answer().box()).containsSubsequence("a", "b");
         assertThat(directory.heirsOf("a")).containsExactly("b");
+    }
+
+    @Test
+    void anEdgeThatHoldsMoreProbesThanHaveSeatsGetsNoMoreAndEveryHostnameIsSeenBack(@TempDir Path root)
+            throws Exception {
+        int seats = Prober.Seat.EXPECTED.count + Prober.Seat.SPARE.count;
+        List<String> hostnames =
+                IntStream.range(0, 2 * seats).mapToObj(i -> "h" + i).toList();
+        var dir = new RecordDir(root);
+        var directory = new Directory();
+        try (var edge = new StandInEdge();
+                var recorder = new Recorder(dir);
+                var prober = new Prober(
+                        new Edges(List.of(new Edge("edge", edge.address(), edge.address())), recorder, directory),
+                        directory)) {
+            prober.expect(hostnames);
+            // The spare probes run out of time and are sent again, so the others have now been held for longer.
+            edge.arrivals.acquire(seats + Prober.Seat.SPARE.count);
+            assertThat(prober.openHostnames()).isEqualTo(hostnames.size());
+
+            edge.answerFrom("a", 1);
+            edge.answerThoseHeld();
+            while (prober.openHostnames() > 0) {
+                Time.sleep(10 * Time.MILLISECOND);
+            }
+        }
+
+        var recorded = new ArrayList<Exchange>();
+        dir.eachExchange(recorded::add);
+        assertThat(recorded).noneMatch(probe -> probe.answer().lostByDrill());
+        assertThat(recorded.stream()
+                        .filter(Exchange::ok)
+                        .map(Exchange::hostname)
+                        .distinct())
+                .hasSameSizeAs(hostnames);
+        assertThat(recorded.stream().filter(probe -> probe.ok() && probe.took() > Prober.Seat.SPARE.timeout))
+                .isNotEmpty();
+    }
+
+    @Test
+    void couriersHoldWhatTheDrillHasNoDescriptorsForAndTheRestIsReportedAsDropped() throws Exception {
+        // With 20 descriptors, the drill holds 5 requests and each courier 16.
+        try (var edge = new StandInEdge();
+                var senders = new Senders(37, 20)) {
+            var replies = new LinkedBlockingQueue<Integer>();
+            for (int i = 0; i < 38; i++) {
+                senders.send(Http.Request.get(edge.address(), "/"), Time.NEVER, reply -> replies.add(reply.status()));
+            }
+            edge.arrivals.acquire(37);
+            assertThat(replies).containsExactly(Answer.DROPPED);
+
+            replies.clear();
+            edge.answerFrom("a", 1);
+            edge.answerThoseHeld();
+            senders.settle();
+            assertThat(replies).hasSize(37).containsOnly(200);
+        }
     }
 
     @Test

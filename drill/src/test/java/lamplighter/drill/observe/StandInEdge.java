@@ -7,15 +7,18 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
-/** An edge whose requests hang until a box is named to answer them. One that hangs is never answered. */
+/** An edge whose requests hang until a box is named to answer them. One that hangs is answered only on demand. */
 final class StandInEdge implements AutoCloseable {
     final Semaphore arrivals = new Semaphore(0);
     private final HttpServer server =
-            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
-    private volatile Directory.Owner owner;
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4096);
+    private final List<HttpExchange> held = new ArrayList<>();
+    private Directory.Owner owner;
 
     StandInEdge() throws IOException {
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -27,21 +30,33 @@ final class StandInEdge implements AutoCloseable {
         return server.getAddress();
     }
 
-    void answerFrom(String box, long generation) {
+    synchronized void answerFrom(String box, long generation) {
         owner = new Directory.Owner(box, generation);
     }
 
-    private void handle(HttpExchange exchange) throws IOException {
-        Directory.Owner answering = owner;
+    synchronized void answerThoseHeld() {
+        held.forEach(this::answer);
+        held.clear();
+    }
+
+    private synchronized void handle(HttpExchange exchange) {
+        if (owner == null) {
+            held.add(exchange);
+        } else {
+            answer(exchange);
+        }
         arrivals.release();
-        if (answering != null) {
-            byte[] body = """
-                    {"app": "%s", "box": "%s", "generation": %d, "count": 0}""".formatted(
-                            exchange.getRequestHeaders().getFirst("Host"), answering.box(), answering.generation())
-                    .getBytes(UTF_8);
+    }
+
+    private void answer(HttpExchange exchange) {
+        byte[] body = """
+                {"app": "%s", "box": "%s", "generation": %d, "count": 0}""".formatted(exchange.getRequestHeaders().getFirst("Host"), owner.box(), owner.generation())
+                .getBytes(UTF_8);
+        try (exchange) {
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
-            exchange.close();
+        } catch (IOException _) {
+            // The client has stopped waiting.
         }
     }
 

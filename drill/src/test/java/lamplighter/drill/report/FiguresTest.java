@@ -24,6 +24,7 @@ import picocli.CommandLine;
 
 class FiguresTest {
     private static final Answer REFUSED = Answer.failed(503, "orphan");
+    private static final Answer DROPPED = Answer.failed(Answer.DROPPED, "");
 
     @TempDir
     Path dir;
@@ -74,6 +75,80 @@ class FiguresTest {
 
         assertThat(figure(report, "/dark_s/max")).isEqualTo(100);
         assertThat(figure(report, "/dark_s/never_back")).isEqualTo(1);
+    }
+
+    @Test
+    void aProbeThatTheDrillDroppedShowsNeitherDarknessNorLight() throws IOException {
+        JsonNode report = Story.ofFailover()
+                .ask(15, 15.1, Kind.PROBE, REFUSED)
+                .ask(50, 50, Kind.PROBE, DROPPED)
+                .ask(51, 51, Kind.READ, DROPPED)
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/dark_s/unmeasured")).isEqualTo(1);
+        assertThat(figure(report, "/dark_s/samples")).isZero();
+        assertThat(figure(report, "/requests/failed_reads")).isZero();
+        assertThat(figure(report, "/requests/dropped_by_drill")).isEqualTo(1);
+        check();
+        assertThat(printed.toString()).contains("dropped 1 requests itself", "1 samples are missing");
+    }
+
+    @Test
+    void aHostnameWithNoNewOwnerIsDarkEvenIfNobodyAsked() throws IOException {
+        JsonNode report = new Story()
+                .beats("a", -10, 10)
+                .fault(10.5, Action.POWER_OFF, "a")
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/dark_s/never_back")).isEqualTo(1);
+        assertThat(figure(report, "/dark_s/at_least/max")).isEqualTo(89.5);
+    }
+
+    @Test
+    void aHostnameWhoseProbeStillHangsAtTheEndIsNeverBack() throws IOException {
+        JsonNode report = Story.ofFailover()
+                .ask(80, 110, Kind.PROBE, Answer.failed(Answer.NO_REPLY, ""))
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/dark_s/never_back")).isEqualTo(1);
+    }
+
+    @Test
+    void aLateProbeGivesBoundsAndAHeldOneTheMoment() throws IOException {
+        JsonNode late = Story.ofFailover().get(29.99, "b", 2, 0).judge(dir).json();
+        JsonNode held = Story.ofFailover()
+                .ask(18.9, 30, Kind.PROBE, new Answer(200, "", SHOP, "b", 2, 0))
+                .judge(dir)
+                .json();
+
+        assertThat(figure(late, "/dark_s/max")).isEqualTo(19.5);
+        assertThat(figure(late, "/dark_s/at_least/max")).isEqualTo(8.5);
+        assertThat(figure(held, "/dark_s/max")).isEqualTo(19.5);
+        assertThat(figure(held, "/dark_s/at_least/max")).isEqualTo(19.5);
+    }
+
+    @Test
+    void theDrillsOwnLossesAndALaterHiccupDoNotProlongAnOutageButAFailureOrARelapseDoes() throws IOException {
+        var served = new Answer(200, "", SHOP, "a", 1, 0);
+        Story story = Story.ofQuiet()
+                .fault(10, Action.STORE_RESTART, "store")
+                .until(22)
+                .ask(17, 23, Kind.READ, served)
+                .ask(22.9, 23.5, Kind.READ, served)
+                .ask(30, 30.3, Kind.READ, served)
+                .ask(45, 45, Kind.PROBE, DROPPED);
+        String figure = "/outages/0/all_served_again_s";
+
+        assertThat(figure(story.judge(dir).json(), figure)).isEqualTo(1.5);
+        assertThat(figure(story.judge(dir).json(), "/outages/0/later_short_waits"))
+                .isEqualTo(1);
+        assertThat(figure(story.ask(32, 34, Kind.READ, served).judge(dir).json(), figure))
+                .isEqualTo(12);
+        assertThat(figure(story.ask(40, 40.1, Kind.SURVEY, REFUSED).judge(dir).json(), figure))
+                .isEqualTo(18);
     }
 
     @Test
