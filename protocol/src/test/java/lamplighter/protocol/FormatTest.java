@@ -46,6 +46,8 @@ class FormatTest {
                 new Golden(Cluster.class, """
                         {"format":1,"id":"c"}"""),
                 new Golden(Beat.class, BEAT),
+                new Golden(Beat.class, BEAT.replace("\"verdict\"", """
+        "sent":[{"revision":12,"afterMillis":2300}],"verdict\"""")),
                 new Golden(Binding.class, """
                         {"slot":4,"generation":3,"sequence":8,"write":"w",\
                         "owner":{"box":"b1","incarnation":"i1","number":7,"admitted":5},"catalog":2,\

@@ -218,7 +218,7 @@ public final class Box {
             current.rosterRead();
         } else if (claiming == null && !killing && !halted && drained == null) {
             claiming = new Scope(context);
-            new NameClaim(claiming.context(), profile.box(), past, this::incarnate).look();
+            new NameClaim(claiming.context(), profile.box(), past, follower.landmarks(), this::incarnate).look();
         }
     }
 

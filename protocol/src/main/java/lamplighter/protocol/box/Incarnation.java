@@ -241,6 +241,7 @@ final class Incarnation {
                     context.now().since(born).toMillis(),
                     holdings == null ? Beat.Load.NONE : holdings.load(),
                     vouching.named(),
+                    follower.landmarks().bearings(context.now()),
                     null);
         }
 
@@ -269,7 +270,7 @@ final class Incarnation {
         @Override
         public void confirmMembership(Runnable confirmed) {
             // A roster without us, or damage, ends the incarnation before this callback could run.
-            follower.refresh(scope.whileOpen(confirmed));
+            follower.refreshAtOnce(scope.whileOpen(confirmed));
         }
 
         @Override

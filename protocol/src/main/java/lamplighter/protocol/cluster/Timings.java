@@ -67,6 +67,11 @@ public record Timings(Settings settings, int boxes) {
         return Spans.times(span, 1 - 2.2 * CLOCK_RATE_ERROR);
     }
 
+    /** The longest that a span, measured on one node's clock, can be by another's. */
+    public static Duration atMost(Duration span) {
+        return Spans.times(span, 1 + 2.2 * CLOCK_RATE_ERROR);
+    }
+
     /** How often a box reads the roster unprompted. */
     public Duration rosterPoll() {
         Duration affordable = Spans.ofSeconds(boxes / (BUDGET_SHARE_OF_POLLS * settings.budget()));

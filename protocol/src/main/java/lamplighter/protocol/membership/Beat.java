@@ -2,6 +2,9 @@ package lamplighter.protocol.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +15,7 @@ import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.roster.Landmarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param follows the last few incarnations of this name that are known to have stopped
  * @param strikes how many of its predecessors in a row crashed soon after starting
  * @param witness the edge whose vouches it also needs, if any
+ * @param sent when it was sent, by the roster's revisions; may be empty
  * @param verdict present once it is evicted or sealed
  */
 public record Beat(
@@ -36,6 +41,10 @@ public record Beat(
         long uptimeMillis,
         Load load,
         @Nullable Witnessed witness,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<Landmarks.Bearing> sent,
+
         @Nullable Verdict verdict) {
 
     public static final String PREFIX = "beats/";
@@ -151,6 +160,7 @@ public record Beat(
                 uptimeMillis,
                 load,
                 witness,
+                sent,
                 reason);
     }
 }

@@ -13,6 +13,7 @@ import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.calls.Reading;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.roster.Landmarks;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class NameClaim {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
     /** Leaves the seal to the wardens, who know better whether the bucket has been working. */
     private static final Duration DEFERENCE = Duration.ofSeconds(3);
+    /** After the bucket has stumbled, a live holder of the name gets this long to beat again. */
+    private static final Duration GRACE = Duration.ofSeconds(9);
+
     /** How long a collector's delete is given to land. */
     private static final Duration COLLECTION = Duration.ofSeconds(15);
 
@@ -37,15 +41,17 @@ public final class NameClaim {
     private final Context context;
     private final String box;
     private final List<String> ownPast;
+    private final Landmarks landmarks;
     private final Consumer<Vacancy> vacant;
     private @Nullable Silence silence;
     private boolean reported;
 
     /** @param ownPast incarnations that this agent has run and stopped, newest first */
-    public NameClaim(Context context, String box, List<String> ownPast, Consumer<Vacancy> vacant) {
+    public NameClaim(Context context, String box, List<String> ownPast, Landmarks landmarks, Consumer<Vacancy> vacant) {
         this.context = context;
         this.box = box;
         this.ownPast = ownPast;
+        this.landmarks = landmarks;
         this.vacant = vacant;
     }
 
@@ -69,7 +75,11 @@ public final class NameClaim {
         Duration wait = beat == null
                 ? Timings.LONGEST_LEASE
                 : beat.state() == BoxState.COLLECTED ? COLLECTION : beat.lease().plus(DEFERENCE);
-        boolean over = quiet.outlasts(wait, context.now());
+        LocalTick now = context.now();
+        if (beat != null && !beat.isSealed() && context.elapsed(quiet.since(), GRACE)) {
+            quiet = quiet.watchedSince(landmarks.writtenBy(beat.sent(), found, now));
+        }
+        boolean over = quiet.outlasts(wait, now);
         if (beat == null && over) {
             vacate(found.tag(), List.of(), 0);
         } else if (beat != null && (beat.state() == BoxState.SEALED || (beat.isSealed() && over))) {

@@ -12,27 +12,25 @@ import lamplighter.protocol.time.StoreTime;
  *
  * @param stamped its stamp, moved back with any step back of the store's clock, so that a step does not put off the seal
  * @param storeNow the store's clock when the version was last seen
- * @param since when this node first saw the version
+ * @param since when the version is first known to have stood: this node saw it, or has proof
  */
 public record Silence(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since) {
-    /** Rounding, and front ends that disagree, make the store's clock seem to go back by up to this much. */
-    private static final long WOBBLE_MILLIS = 2000;
 
     public static Silence first(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick now) {
-        boolean fromTheFuture = stamped.epochMillis() - storeNow.epochMillis() > WOBBLE_MILLIS;
+        boolean fromTheFuture = stamped.since(storeNow).compareTo(StoreTime.WOBBLE) > 0;
         return new Silence(tag, fromTheFuture ? storeNow : stamped, storeNow, now);
     }
 
     /** The same version, seen again. */
     public Silence at(StoreTime later) {
         long back = storeNow.epochMillis() - later.epochMillis();
-        if (back > WOBBLE_MILLIS) {
+        if (back > StoreTime.WOBBLE.toMillis()) {
             return new Silence(tag, new StoreTime(stamped.epochMillis() - back), later, since);
         }
         return back < 0 ? new Silence(tag, stamped, later, since) : this;
     }
 
-    /** Another node had watched it since then. */
+    /** There is other evidence that it had been written by then. */
     public Silence watchedSince(LocalTick earlier) {
         return new Silence(tag, stamped, storeNow, since.orEarlier(earlier));
     }
@@ -40,6 +38,11 @@ public record Silence(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick
     /** By the store's clock. */
     public Duration age() {
         return storeNow.since(stamped);
+    }
+
+    /** Since when it has stood if the store's clock is to be believed. Good for choosing what to read, and no more. */
+    public LocalTick seemsSince(LocalTick now) {
+        return since.orEarlier(now.minus(age()).plus(StoreTime.WOBBLE));
     }
 
     public boolean outlasts(Duration lease, LocalTick now) {

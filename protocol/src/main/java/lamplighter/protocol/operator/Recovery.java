@@ -222,6 +222,7 @@ public final class Recovery {
                     0,
                     Beat.Load.NONE,
                     null,
+                    List.of(),
                     null));
         } catch (IllegalArgumentException _) {
             return Optional.empty(); // No box can have that name.

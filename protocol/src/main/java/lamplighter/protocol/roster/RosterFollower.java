@@ -3,8 +3,6 @@ package lamplighter.protocol.roster;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
@@ -29,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * before the read began is {@linkplain #damage damage}, and stays so until {@code recover} has raised the floor.
  */
 public final class RosterFollower {
-    private static final int MOST_HINTS_WAITING = 64;
 
     private final Context context;
     private final Runnable changed;
+    private final ReadQueue reads;
+    private final Landmarks landmarks = new Landmarks();
 
     private volatile Roster roster = Roster.EMPTY;
     private volatile @Nullable String damage;
@@ -47,15 +46,13 @@ public final class RosterFollower {
     private LocalTick revisedAt;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
 
-    private @Nullable LocalTick readingSince;
-    private List<Runnable> waitingForThis = new ArrayList<>();
-    private List<Runnable> waitingForNext = new ArrayList<>();
     private Scheduler.Timer call = Scheduler.Timer.NONE;
 
     /** @param changed runs when the roster has a new epoch, or damage is found or cleared */
     public RosterFollower(Context context, Runnable changed) {
         this.context = context;
         this.changed = changed;
+        reads = new ReadQueue(context, this::begin);
         revisedAt = context.now();
     }
 
@@ -90,38 +87,34 @@ public final class RosterFollower {
 
     /** For how long a read has been going unanswered. */
     public Duration unanswered() {
-        return readingSince == null ? Duration.ZERO : context.now().since(readingSince);
+        return reads.unanswered();
+    }
+
+    public Landmarks landmarks() {
+        return landmarks;
     }
 
     /** Reads the roster, unless a read is under way. */
     public void poll() {
-        if (readingSince == null) {
-            refresh(() -> {});
-        }
+        reads.readUnlessReading();
     }
 
     /** Runs the task after a read that begins now or later, however long the bucket takes. */
     public void refresh(Runnable then) {
-        waitingForNext.add(then);
-        if (readingSince == null) {
-            begin();
-        }
+        reads.afterFreshRead(then);
+    }
+
+    /** As {@link #refresh}, for a caller that has just seen the bucket work and cannot serve until it has the answer. */
+    public void refreshAtOnce(Runnable then) {
+        reads.afterReadBegunNow(then);
     }
 
     /** Runs the task once that epoch has arrived, or a read begun from now on has not brought it (rule 13). */
     public void reach(long epoch, Runnable then) {
         if (roster.epoch() >= epoch) {
             then.run();
-        } else if (readingSince == null) {
-            refresh(then);
-        } else if (waitingForThis.size() < MOST_HINTS_WAITING) {
-            waitingForThis.add(() -> {
-                if (roster.epoch() >= epoch) {
-                    then.run();
-                } else {
-                    waitingForNext.add(then);
-                }
-            });
+        } else {
+            reads.afterFreshReadOr(() -> roster.epoch() >= epoch, then);
         }
     }
 
@@ -166,9 +159,7 @@ public final class RosterFollower {
     }
 
     private void begin() {
-        readingSince = context.now();
-        waitingForThis = waitingForNext;
-        waitingForNext = new ArrayList<>();
+        call.cancel();
         if (formatChecked) {
             readHead();
         } else {
@@ -193,15 +184,24 @@ public final class RosterFollower {
 
     private void readHead() {
         long knownRevision = head == null ? 0 : head.revision();
+        LocalTick began = context.now();
         call = Reading.get(context, RosterHead.KEY, tag, result -> {
             if (result instanceof GetResult.Found found) {
                 storeNow = found.now();
                 context.decoder()
                         .decode(found.body(), RosterHead.class)
                         .ifPresentOrElse(
-                                read -> received(read, found, knownRevision), () -> unusable("the roster is corrupt"));
+                                read -> {
+                                    if (head != null && read.floor() != head.floor()) {
+                                        landmarks.forget();
+                                    }
+                                    landmarks.read(read.revision(), began, context.now(), storeNow);
+                                    received(read, found, knownRevision);
+                                },
+                                () -> unusable("the roster is corrupt"));
             } else if (result instanceof GetResult.Unchanged(StoreTime now)) {
                 storeNow = now;
+                landmarks.read(knownRevision, began, context.now(), now);
                 finish();
             } else {
                 unusable("the roster is missing");
@@ -291,7 +291,7 @@ public final class RosterFollower {
             boolean first = damage == null;
             distrust(reason);
             if (first) {
-                waitingForNext.add(() -> {}); // Read it whole, to halt it.
+                refresh(() -> {}); // Read it whole, to halt it.
             }
         } else if (!reason.equals(damage)) { // Nothing was trusted yet, so the first good read clears this.
             damage = reason;
@@ -303,12 +303,6 @@ public final class RosterFollower {
 
     private void finish() {
         answeredAt = context.now();
-        readingSince = null;
-        List<Runnable> tasks = waitingForThis;
-        waitingForThis = new ArrayList<>();
-        tasks.forEach(Runnable::run);
-        if (readingSince == null && !waitingForNext.isEmpty()) {
-            begin();
-        }
+        reads.finished();
     }
 }

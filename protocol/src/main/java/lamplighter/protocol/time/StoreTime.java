@@ -7,6 +7,10 @@ import java.time.Instant;
 
 /** Stamped by the store, often in whole seconds; comparable across boxes. */
 public record StoreTime(@JsonValue long epochMillis) {
+
+    /** Rounding, and front ends that disagree, put two readings of the store's clock out by up to this much. */
+    public static final Duration WOBBLE = Duration.ofSeconds(2);
+
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public StoreTime {}
 

@@ -6,6 +6,7 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.membership.Silence;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
@@ -52,7 +53,7 @@ final class Census {
                         && beat.signal() != Beat.JOINING) {
                     states.put(member.number(), beat.state());
                 }
-            } else if (beat.signal() == Beat.JOINING) {
+            } else if (beat.signal() == Beat.JOINING && !isStale(sighting, beat, roster)) {
                 // It was unsealed when read. It may have been admitted, sealed and dropped since, and must not return.
                 if (roster.mayHaveLeftSince(read.epoch(), beat.incarnation())) {
                     readIfStale(sighting, read, roster);
@@ -67,6 +68,13 @@ final class Census {
             }
         }
         return Change.ofMembers(left, joined, states);
+    }
+
+    /** A joiner that is silent already, or a stray copy of a beat from before {@code recover}, would only be sealed again. */
+    private boolean isStale(Sighting sighting, Beat beat, Roster roster) {
+        Silence silence = sighting.silence;
+        return (silence != null && context.elapsed(silence.seemsSince(context.now()), beat.lease()))
+                || beat.sent().stream().anyMatch(sent -> sent.revision() <= roster.floor());
     }
 
     private void readIfStale(Sighting sighting, Sighting.Read read, Roster roster) {

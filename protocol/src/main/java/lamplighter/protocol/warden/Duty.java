@@ -81,7 +81,9 @@ public final class Duty {
         if (roster.epoch() != rankedEpoch) {
             rankedEpoch = roster.epoch();
             rank = wardens.in(roster).stream().map(Member::incarnation).toList().indexOf(incarnation);
-            volunteeredAt = rank >= 0 ? LocalTick.LONG_AGO : volunteeredAt;
+        }
+        if (rank >= 0 && context.elapsed(volunteeredAt, VOLUNTEERS_TERM)) {
+            volunteeredAt = LocalTick.LONG_AGO;
         }
 
         if (rank < 0 && follower.isKeptHere() && !volunteeredAt.equals(LocalTick.LONG_AGO)) {

@@ -65,12 +65,17 @@ final class Sealer {
             } else if (silence != null && !Beat.signalsSeal(sighting.signal) && !sighting.box.equals(self)) {
                 Withdrawals.Notice notice = withdrawals.against(sighting.box, beat);
                 Duration lease = notice != null ? notice.lease() : beat != null ? beat.lease() : usualLease;
-                LocalTick due = silence.since().plus(lease);
+                LocalTick since = beat == null ? silence.seemsSince(now) : silence.since();
+                LocalTick due = since.plus(lease);
                 due = (notice == null ? due : due.orLater(notice.at())).plus(deference);
                 if (now.isBefore(due)) {
                     next = next.orEarlier(due);
-                } else if (silence.outlasts(lease, now) && hadItsChance(silence, lease, notice, timings)) {
-                    seal(sighting, beat, lease, notice != null);
+                } else if (hadItsChance(since, lease, notice, timings)) {
+                    if (!sighting.isRead()) {
+                        watch.read(sighting); // Only the body says which lease it stated, and when it was sent.
+                    } else if (beat != null && silence.outlasts(lease, now)) {
+                        seal(sighting, beat, lease, notice != null);
+                    }
                 }
             }
         }
@@ -97,19 +102,13 @@ final class Sealer {
 
     /** Whether the bucket has worked for long enough since the box's next beat fell due. */
     private boolean hadItsChance(
-            Silence silence, Duration lease, Withdrawals.@Nullable Notice notice, Timings timings) {
+            LocalTick since, Duration lease, Withdrawals.@Nullable Notice notice, Timings timings) {
         return notice != null
                 ? grace.workedFor(Withdrawals.GRACE, notice.at().minus(lease).plus(Withdrawals.NOTICED_WITHIN))
-                : grace.workedFor(timings.grace(), silence.since().plus(Timings.beatPeriod(lease, false)));
+                : grace.workedFor(timings.grace(), since.plus(Timings.beatPeriod(lease, false)));
     }
 
-    private void seal(Sighting sighting, @Nullable Beat beat, Duration lease, boolean witnessed) {
-        if (beat == null) {
-            if (!sighting.isRead()) {
-                watch.read(sighting); // Only the body says which lease it stated.
-            }
-            return;
-        }
+    private void seal(Sighting sighting, Beat beat, Duration lease, boolean witnessed) {
         String cause = beat.state() == BoxState.EVICTED
                 ? "evicted: " + beat.cause()
                 : (witnessed ? "its witness heard nothing for %s" : "silent for its lease of %s")
@@ -141,6 +140,7 @@ final class Sealer {
                     0,
                     Beat.Load.NONE,
                     null,
+                    List.of(),
                     null);
             watch.rewrite(
                     sighting,

@@ -147,6 +147,9 @@ final class Watch {
                     .filter(read -> read.profile().box().equals(sighting.box))
                     .orElse(null);
             sighting.read = new Sighting.Read(beat, found.tag(), epoch, now);
+            if (beat != null) {
+                sighting.wasSeen(found.tag(), follower.landmarks().writtenBy(beat.sent(), found, now));
+            }
         }
     }
 

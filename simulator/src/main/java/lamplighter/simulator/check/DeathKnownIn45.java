@@ -5,7 +5,10 @@ import static lamplighter.simulator.kernel.World.seconds;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
@@ -16,8 +19,9 @@ import lamplighter.simulator.fleet.Yard;
  * Every box that can reach the bucket knows of a death within 45 s of the last stored beat; or, where that is later,
  * within 15 s of the bucket's return to it.
  *
- * <p>Nobody may seal a beat without having watched it for a whole lease. So a lease above 8 s lengthens the 15 s by as
- * much, and an agent that has just started has 45 s from its own first beat.
+ * <p>An agent that has just started can vouch for no time before that, so it has 45 s from its own first beat. A box
+ * that was not following the roster before the death, or has seen a clock jump, cannot date the last beat and must watch
+ * it for a whole lease. For that box, a lease above 8 s lengthens the 15 s by as much.
  */
 final class DeathKnownIn45 extends Checker {
     private static final Duration SWEEP = Duration.ofMillis(250);
@@ -31,12 +35,18 @@ final class DeathKnownIn45 extends Checker {
     /** Everyone who was ever admitted, until no box can still believe in them. */
     private final List<Admitted> admitted = new ArrayList<>();
 
+    /** For each box, from when until when. */
+    private final Map<BoxMachine, TreeMap<Long, Long>> spellsInTouch = new HashMap<>();
+
     private final Consumer<Violation> missed;
 
     DeathKnownIn45(Yard yard, Ledger ledger, Consumer<Violation> missed) {
         super(yard, ledger);
         this.missed = missed;
-        yard.world().timeline().every(SWEEP, () -> admitted.removeIf(this::isKnownToAll));
+        yard.world().timeline().every(SWEEP, () -> {
+            noteWhoIsInTouch();
+            admitted.removeIf(this::isKnownToAll);
+        });
     }
 
     @Override
@@ -54,8 +64,9 @@ final class DeathKnownIn45 extends Checker {
         if (silence < DEADLINE) {
             return false;
         }
-        long afterReturn = Math.max(AFTER_RETURN, silent.life.lastBeat().lease().toNanos() + BEYOND_A_WATCH);
-        if (now() - ledger.soundSince() < afterReturn) {
+
+        long afterAWatch = Math.max(AFTER_RETURN, silent.life.lastBeat().lease().toNanos() + BEYOND_A_WATCH);
+        if (now() - ledger.soundSince() < afterAWatch) {
             return false;
         }
         boolean believed = lists(ledger.roster(), silent.member);
@@ -63,7 +74,9 @@ final class DeathKnownIn45 extends Checker {
             if (box.process().isAlive() && lists(box.agent().box().roster(), silent.member)) {
                 believed = true;
                 long inTouch = now() - box.inTouchSince();
-                if (inTouch >= afterReturn && now() - ledger.firstBeatOf(box.agent()) >= DEADLINE) {
+                if (inTouch >= AFTER_RETURN
+                        && now() - ledger.firstBeatOf(box.agent()) >= DEADLINE
+                        && (inTouch >= afterAWatch || canDate(box, silent.life.silentSince()))) {
                     missed.accept(
                             broken("%s counts %s as alive %s s after its last beat, and %s s after reaching the bucket"
                                     .formatted(box, silent.life, seconds(silence), seconds(inTouch))));
@@ -72,6 +85,25 @@ final class DeathKnownIn45 extends Checker {
             }
         }
         return !believed;
+    }
+
+    private void noteWhoIsInTouch() {
+        for (BoxMachine box : yard.boxes()) {
+            if (box.inTouchSince() <= now()) {
+                spellsInTouch.computeIfAbsent(box, _ -> new TreeMap<>()).put(box.inTouchSince(), now());
+            }
+        }
+    }
+
+    /** A beat is dated from reads of the roster that lie up to one deadline before it. */
+    private boolean canDate(BoxMachine box, long lastBeat) {
+        long since = lastBeat - DEADLINE;
+        Map.Entry<Long, Long> spell =
+                spellsInTouch.getOrDefault(box, new TreeMap<>()).floorEntry(since);
+        return spell != null
+                && spell.getValue() >= lastBeat - SECOND
+                && !yard.store().shelf().clockSteppedSince(since)
+                && yard.boxes().stream().noneMatch(other -> other.clockStoodSince(since));
     }
 
     private static boolean lists(Roster roster, Member member) {

@@ -50,6 +50,7 @@ public final class Shelf {
     private final NavigableSet<String> keys = new TreeSet<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private long clockOffsetMillis;
+    private long clockSteppedAt = Long.MIN_VALUE;
     private long highestOffsetMillis;
 
     Shelf(World world, Set<Oddity> oddities) {
@@ -75,13 +76,20 @@ public final class Shelf {
     }
 
     public void stepClock(Duration step) {
+        clockSteppedAt = world.now();
         clockOffsetMillis += step.toMillis();
         highestOffsetMillis = Math.max(highestOffsetMillis, clockOffsetMillis);
     }
 
     /** Undoes every step back, so that the clock is later than any time that it has shown. */
     public void mendClock() {
-        clockOffsetMillis = highestOffsetMillis;
+        if (clockOffsetMillis < highestOffsetMillis) {
+            stepClock(Duration.ofMillis(highestOffsetMillis - clockOffsetMillis));
+        }
+    }
+
+    public boolean clockSteppedSince(long time) {
+        return clockSteppedAt >= time;
     }
 
     public Map<String, StoredObject> backup() {

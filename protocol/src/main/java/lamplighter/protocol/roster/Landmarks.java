@@ -1,0 +1,100 @@
+package lamplighter.protocol.roster;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.StoreTime;
+
+/**
+ * The roster's recent revisions and when this node saw them, which lets two nodes date an event without comparing
+ * clocks. A box says: "I sent this beat so long after a read that still showed revision R". That read began before R
+ * was replaced, and so before anyone saw a later revision. Whoever did can count the beat's lease from then, as if it
+ * had watched the beat all along (rule 6).
+ */
+public final class Landmarks {
+
+    /** Something happened at most this long after the start of a read that showed the revision. */
+    public record Bearing(long revision, long afterMillis) {}
+
+    /** @param current when the last read that showed it began */
+    private record Landmark(long revision, LocalTick seen, StoreTime storeTime, LocalTick current) {
+        Bearing to(LocalTick event) {
+            return new Bearing(revision, event.since(current).toMillis() + 1);
+        }
+
+        /** Whether the store's clock has kept pace with ours since then. */
+        boolean isSteadyUntil(LocalTick now, StoreTime storeNow) {
+            Duration ours = now.since(seen);
+            Duration tolerated = Timings.atMost(ours).minus(ours).plus(StoreTime.WOBBLE);
+            return storeNow.since(storeTime).minus(ours).abs().compareTo(tolerated) <= 0;
+        }
+    }
+
+    /** Every running box has polled since a landmark of this age was replaced, even across a change of wardens. */
+    private static final Duration SEEN_BY_ALL = Duration.ofSeconds(30);
+
+    private static final Duration LEAST_GAP = Duration.ofSeconds(1);
+    private static final int KEPT = 128;
+
+    /** Newest first. */
+    private final Deque<Landmark> landmarks = new ArrayDeque<>();
+
+    void read(long revision, LocalTick began, LocalTick now, StoreTime storeNow) {
+        Landmark newest = landmarks.peekFirst();
+        if (newest != null && revision == newest.revision()) {
+            landmarks.removeFirst();
+            landmarks.addFirst(new Landmark(revision, newest.seen(), newest.storeTime(), began));
+        } else if (newest == null
+                || (revision > newest.revision()
+                        && newest.seen().plus(LEAST_GAP).isBefore(now))) {
+            landmarks.addFirst(new Landmark(revision, now, storeNow, began));
+            if (landmarks.size() > KEPT) {
+                landmarks.removeLast();
+            }
+        }
+    }
+
+    /** After damage, a revision's number may have been issued twice. */
+    void forget() {
+        landmarks.clear();
+    }
+
+    /** Dates this moment twice: closely, for a node that started lately, and from afar, for one that polls seldom. */
+    public List<Bearing> bearings(LocalTick now) {
+        var bearings = new ArrayList<Bearing>();
+        landmarks.stream()
+                .skip(landmarks.size() > 1 ? 1 : 0)
+                .findFirst()
+                .ifPresent(close -> bearings.add(close.to(now)));
+        landmarks.stream()
+                .skip(2)
+                .filter(landmark -> landmark.current().plus(SEEN_BY_ALL).isBefore(now))
+                .findFirst()
+                .ifPresent(old -> bearings.add(old.to(now)));
+        return bearings;
+    }
+
+    /**
+     * A moment by which an object that has just been read was both sent, on the evidence of its bearings, and stored, on
+     * that of its stamp. If they prove nothing, or the store's clock has stepped, that is now.
+     */
+    public LocalTick writtenBy(List<Bearing> bearings, GetResult.Found found, LocalTick now) {
+        LocalTick sent = now;
+        for (Landmark landmark : landmarks) {
+            for (Bearing bearing : bearings) {
+                if (bearing.revision() < landmark.revision() && landmark.isSteadyUntil(now, found.now())) {
+                    sent = sent.orEarlier(
+                            landmark.seen().plus(Timings.atMost(Duration.ofMillis(bearing.afterMillis()))));
+                }
+            }
+        }
+        LocalTick stored =
+                now.minus(Timings.surely(found.now().since(found.modified()))).plus(StoreTime.WOBBLE);
+        return sent.orLater(stored).orEarlier(now);
+    }
+}

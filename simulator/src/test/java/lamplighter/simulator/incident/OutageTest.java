@@ -1,0 +1,73 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import lamplighter.protocol.Event;
+import lamplighter.simulator.check.Life;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
+import org.junit.jupiter.api.Test;
+
+/** What the fleet does when the whole bucket has been away, and returns. */
+class OutageTest extends Incident {
+
+    @Test
+    void aBoxThatNeverWatchedSealsLongLeasesSoonAfterTheReturn() {
+        open(8, 0, 8, lease(20));
+        runFor(40);
+        BoxMachine survivor = bystanders().getFirst();
+        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+
+        yard.store().goAway(seconds(60), true);
+        allBut(survivor).forEach(Machine::powerOff);
+        runFor(60);
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(10);
+    }
+
+    @Test
+    void stepsOfTheStoresClockThatCancelDoNotAgeABeat() {
+        open(8, 0, 8, lease(20));
+        runFor(40);
+        BoxMachine survivor = bystanders().getFirst();
+        BoxMachine cutOff = bystanders().getLast();
+        Life life = lifeOf(cutOff);
+        survivor.uplink().cut(seconds(30));
+        yard.store().shelf().stepClock(seconds(-25));
+        runFor(24);
+        runUntilItHasBeaten(cutOff);
+
+        allBut(survivor).forEach(box -> box.uplink().cut(FOR_GOOD));
+        yard.store().shelf().stepClock(seconds(25));
+        runUntil(() -> !isMember(life));
+
+        assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(20);
+    }
+
+    @Test
+    void everyBoxServesAgainWithinASecondAndAHalf() {
+        open(30, 1, 120, lease(8));
+
+        yard.store().goAway(seconds(30), true);
+        runFor(30);
+
+        assertThat(runUntil(() -> count(Event.RESUMED) == 30)).isLessThan(1.5);
+    }
+
+    @Test
+    void aJoinerThatDiedBeforeAnOutageIsNotAdmittedAfterIt() {
+        open(4, 0);
+        wardens().forEach(warden -> warden.uplink().cut(seconds(3)));
+        long epoch = ledger.roster().epoch();
+        BoxMachine joiner = yard.addBox("dc", 1);
+        runFor(1);
+
+        joiner.powerOff();
+        yard.store().goAway(seconds(40), true);
+        runFor(70);
+
+        assertThat(count(Event.SEALED)).isOne();
+        assertThat(ledger.roster().epoch()).isEqualTo(epoch);
+    }
+}
