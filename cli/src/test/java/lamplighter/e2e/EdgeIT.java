@@ -158,7 +158,7 @@ class EdgeIT {
                 clients.add(
                         offer(edge.listen(), (head + framings.get(i % 2) + "b".repeat(1_000_000)).getBytes(US_ASCII)));
             }
-            await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 128);
+            await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 240);
             assertThat(metric(edge, "lamplighter_edge_refusals_total{reason=\"overloaded\"}"))
                     .isPositive();
             for (SocketChannel client : clients) {
@@ -166,6 +166,30 @@ class EdgeIT {
             }
             assertThat(edge.admin("/healthz").statusCode()).isEqualTo(200);
             assertThat(edge.log()).doesNotContain("OutOf");
+        } finally {
+            edge.powerOff();
+        }
+    }
+
+    @Test
+    void theHeapThatHeldRequestsTookIsGivenBack() throws Exception {
+        String committed = "lamplighter_heap_bytes{state=\"committed\"}";
+        Daemon edge = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
+        List<SocketChannel> clients = new ArrayList<>();
+        try {
+            edge.awaitListening();
+            await().atMost(Cluster.PATIENCE).until(() -> edge.log().contains("listens on"));
+            String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nCookie: " + "c".repeat(30_000) + "\r\n";
+            byte[] request = (head + "Content-Length: 30000\r\n\r\n" + "b".repeat(30_000)).getBytes(US_ASCII);
+            for (int i = 0; i < 2000; i++) {
+                clients.add(offer(edge.listen(), request));
+            }
+            await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 2000);
+            double peak = metric(edge, committed);
+            for (SocketChannel client : clients) {
+                client.close();
+            }
+            await().atMost(Duration.ofMinutes(3)).until(() -> metric(edge, committed) < peak / 2);
         } finally {
             edge.powerOff();
         }
@@ -212,6 +236,10 @@ class EdgeIT {
     }
 
     private Daemon cappedEdge(String endpoint) {
+        return edge(endpoint, "-Xms64m -Xmx64m");
+    }
+
+    private Daemon edge(String endpoint, String javaOptions) {
         String listen = Launcher.freeAddress();
         String admin = Launcher.freeAddress();
         Path log = dir.resolve("edge.log");
@@ -219,7 +247,7 @@ class EdgeIT {
                 dir,
                 Map.of(
                         "LAMPLIGHTER_JAVA_OPTS",
-                        "-Xms64m -Xmx64m",
+                        javaOptions,
                         "LAMPLIGHTER_BUCKET",
                         Cluster.BUCKET,
                         "LAMPLIGHTER_ENDPOINT",

@@ -49,8 +49,9 @@ final class Edge implements AutoCloseable {
         var changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
-        new Meters(node.metrics(), "lamplighter_edge_")
-                .gauge("connections", "Open client connections.", relay::connections);
+        var meters = new Meters(node.metrics(), "lamplighter_edge_");
+        meters.gauge("connections", "Open client connections.", relay::connections);
+        meters.gauge("box_connections", "Connections for requests to boxes, busy or idle.", relay::upstreamConnections);
     }
 
     /** Listens before it publishes its key, so that a second start on a taken port leaves the first undisturbed. */

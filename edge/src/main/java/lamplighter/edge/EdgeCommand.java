@@ -85,6 +85,7 @@ public final class EdgeCommand implements Callable<Integer> {
         var stop = Signals.stopRequested();
         S3Config config = bucket.config();
         try (AdminServer admin = adminOptions.server();
+                var _ = new HeapTrimmer();
                 var node = new Node(Role.EDGE, name, config, skew.clock());
                 var writer = new Node(Role.CLI, name, config, skew.clock());
                 var edge = new Edge(name, pool, node, writer.context(), proxy, admin)) {

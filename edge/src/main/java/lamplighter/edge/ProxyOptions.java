@@ -19,6 +19,12 @@ final class ProxyOptions {
     /** Each thread keeps some MiB of buffers to itself, which must stay a small part of the whole. */
     private static final int BYTES_PER_THREAD = 64 << 20;
 
+    /** The share of the open-file limit that clients may take. */
+    private static final int CLIENTS_PERCENT = 64;
+
+    /** The same, together with the connections that carry their requests to boxes. The rest is mostly for links. */
+    private static final int RELAY_PERCENT = 82;
+
     private static final int MOST_CONNECTIONS = 100_000;
     private static final int MOST_HELD = 20_000;
     private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
@@ -27,7 +33,8 @@ final class ProxyOptions {
 
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration QUIET_TIMEOUT = Duration.ofHours(1);
-    private static final Duration BOX_IDLE = Duration.ofMinutes(1);
+    /** Outlasts most outages of the bucket, so that their end needs few handshakes. A box allows five minutes. */
+    private static final Duration BOX_IDLE = Duration.ofMinutes(2);
 
     @Option(
             names = "--trusted-proxies",
@@ -59,7 +66,7 @@ final class ProxyOptions {
             names = "--max-held",
             paramLabel = "N",
             converter = Count.class,
-            description = "Requests that may wait for a route (default: half the connections, up to 20000).")
+            description = "Requests that may wait for a route (default: 15 in 16 connections, up to 20000).")
     private @Nullable Integer held;
 
     @Option(
@@ -94,6 +101,7 @@ final class ProxyOptions {
     Limits limits() {
         return new Limits(
                 connections(),
+                sockets(),
                 Limits.CLIENT_HEADER_BYTES,
                 (long) bodyMebibytes << 20,
                 HEAD_TIMEOUT,
@@ -104,23 +112,32 @@ final class ProxyOptions {
                 BOX_IDLE);
     }
 
-    /** By default half the connections stay free for hostnames that need not wait. */
+    /** By default a sixteenth of the connections stay free for hostnames that need not wait. */
     WaitingRoom waitingRoom() {
-        return new WaitingRoom(held != null ? held : Math.clamp(connections() / 2, 1, MOST_HELD), holdTimeout);
+        return new WaitingRoom(held != null ? held : Math.clamp(connections() * 15L / 16, 1, MOST_HELD), holdTimeout);
     }
 
-    /** A quarter of the descriptors each: clients, busy and idle connections to boxes, and links with the rest. */
     private int connections() {
-        if (connections != null) {
-            return connections;
-        }
+        return connections != null
+                ? connections
+                : Math.clamp(
+                        Math.min(
+                                percentOfDescriptors(CLIENTS_PERCENT),
+                                Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION),
+                        1,
+                        MOST_CONNECTIONS);
+    }
+
+    /** Beyond three for each client, more connections to boxes would only be idle ones. */
+    private int sockets() {
+        return Math.clamp(Math.min(percentOfDescriptors(RELAY_PERCENT), 3L * connections()), 1, Integer.MAX_VALUE);
+    }
+
+    private static long percentOfDescriptors(int percent) {
         long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                ? unix.getMaxFileDescriptorCount()
-                : Long.MAX_VALUE;
-        return Math.clamp(
-                Math.min(descriptors / 4, Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION),
-                1,
-                MOST_CONNECTIONS);
+                ? Math.min(unix.getMaxFileDescriptorCount(), Integer.MAX_VALUE)
+                : Integer.MAX_VALUE;
+        return descriptors * percent / 100;
     }
 
     static final class Networks extends Parsing<TrustedProxies> {

@@ -1,9 +1,15 @@
 package lamplighter.node;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import java.util.Objects;
 
-/** The heap, read without JMX, which would add megabytes to every agent. */
+/** The process's memory. JMX costs an agent about a megabyte, so nothing touches it before the first scrape. */
 final class ProcessMetrics {
     private ProcessMetrics() {}
 
@@ -11,13 +17,34 @@ final class ProcessMetrics {
         Runtime runtime = Runtime.getRuntime();
         GaugeWithCallback.builder()
                 .name("lamplighter_heap_bytes")
-                .help("The Java heap: in use, taken from the system, and its limit.")
+                .help("The Java heap: in use, left by the last collections, taken from the system, and its limit.")
                 .labelNames("state")
                 .callback(report -> {
                     report.call((double) (runtime.totalMemory() - runtime.freeMemory()), "used");
+                    report.call((double) liveBytes(), "live");
                     report.call((double) runtime.totalMemory(), "committed");
                     report.call((double) runtime.maxMemory(), "max");
                 })
                 .register(registry);
+        new Meters(registry, "lamplighter_")
+                .gauge(
+                        "direct_bytes",
+                        "Network buffers outside the heap, in use or pooled.",
+                        ProcessMetrics::directBytes);
+    }
+
+    /** Each generation counts as its own last collection left it, so garbage that awaits one does not. */
+    private static long liveBytes() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(Objects::nonNull)
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
+    }
+
+    private static double directBytes() {
+        return ByteBufAllocator.DEFAULT instanceof ByteBufAllocatorMetricProvider allocator
+                ? allocator.metric().usedDirectMemory()
+                : Double.NaN;
     }
 }

@@ -83,7 +83,9 @@ class NodeTest {
                             "lamplighter_bucket_requests_total{kind=\"get\",outcome=\"unavailable\"} 1.0",
                             "lamplighter_bucket_request_seconds_count{kind=\"get\"} 1",
                             "lamplighter_events_total{event=\"joined\"} 1.0",
-                            "lamplighter_events_total{event=\"damage_found\"} 0.0");
+                            "lamplighter_events_total{event=\"damage_found\"} 0.0",
+                            "lamplighter_heap_bytes{state=\"live\"} ")
+                    .containsPattern("lamplighter_direct_bytes \\d");
         }
     }
 

@@ -53,7 +53,12 @@ final class Chain implements AutoCloseable {
     }
 
     static Limits limits(int connections, long bodyBytes, Duration each) {
-        return new Limits(connections, Limits.CLIENT_HEADER_BYTES, bodyBytes, each, each, each, each, each, LONG);
+        return limits(connections, 3 * connections, bodyBytes, each);
+    }
+
+    static Limits limits(int connections, int sockets, long bodyBytes, Duration each) {
+        return new Limits(
+                connections, sockets, Limits.CLIENT_HEADER_BYTES, bodyBytes, each, each, each, each, each, LONG);
     }
 
     RawClient client() throws IOException {

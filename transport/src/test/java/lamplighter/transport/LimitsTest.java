@@ -46,6 +46,7 @@ class LimitsTest {
                 arguments(405, "CONNECT a:1 HTTP/1.1\r\nHost: a\r\n\r\n"),
                 arguments(413, POST + "Content-Length: 1001\r\n\r\n"),
                 arguments(414, "GET /" + "a".repeat(16 * 1024) + " HTTP/1.1\r\nHost: a\r\n\r\n"),
+                arguments(414, "GET /" + "\u00e9".repeat(6 * 1024) + " HTTP/1.1\r\nHost: a\r\n\r\n"),
                 arguments(417, POST + "Expect: miracles\r\n\r\n"),
                 arguments(431, POST + "X: " + "a".repeat(32 * 1024) + "\r\n\r\n"),
                 arguments(431, POST + "X: a\r\n".repeat(300) + "\r\n"),

@@ -8,13 +8,13 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Locale;
 import lamplighter.node.Meters;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.transport.http.Tally;
 
 /** What happens to a box's requests and apps. No metric has a label for the app or the hostname. */
 public final class AppMetrics {
     private final Counter requests;
     private final Gauge inFlight;
-    private final Counter refusals;
-    private final Counter failures;
+    private final Tally tally;
     private final Counter wakes;
     private final Histogram wakeTime;
     private final Counter crashes;
@@ -24,8 +24,9 @@ public final class AppMetrics {
     public AppMetrics(PrometheusRegistry registry) {
         var meters = new Meters(registry, "lamplighter_");
         requests = meters.counter("requests", "Requests that the gate admitted.");
-        refusals = meters.counter("refusals", "Requests that no app saw.", "reason");
-        failures = meters.counter("request_failures", "Requests that an app may have seen, unanswered.", "status");
+        tally = new Tally(
+                meters.counter("refusals", "Requests that no app saw.", "reason"),
+                meters.counter("request_failures", "Requests that an app may have seen, unanswered.", "status"));
         wakes = meters.counter("wakes", "Apps woken.");
         crashes = meters.counter("app_failures", "Apps that crashed or never listened.");
         moves = meters.counter("moves", "Slots that left this box: handed over, or lost.", "kind");
@@ -49,12 +50,8 @@ public final class AppMetrics {
         inFlight.set(nowInFlight);
     }
 
-    void refused(String reason) {
-        refusals.labelValues(reason).inc();
-    }
-
-    void failed(int status) {
-        failures.labelValues(Integer.toString(status)).inc();
+    Tally tally() {
+        return tally;
     }
 
     void woke(long nanos) {

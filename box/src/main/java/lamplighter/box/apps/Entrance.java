@@ -3,7 +3,6 @@ package lamplighter.box.apps;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.function.Supplier;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.catalog.AppName;
@@ -14,6 +13,7 @@ import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
+import lamplighter.transport.http.Tally;
 
 /**
  * Where every request from an edge comes in. It reaches an app only if the gate admits it (rule 12), and only if there
@@ -70,12 +70,7 @@ public final class Entrance implements Handler {
     }
 
     @Override
-    public void refused(String reason) {
-        metrics.refused(reason);
-    }
-
-    @Override
-    public void failed(HttpResponseStatus status) {
-        metrics.failed(status.code());
+    public Tally tally() {
+        return metrics.tally();
     }
 }

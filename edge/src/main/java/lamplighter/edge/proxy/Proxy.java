@@ -5,13 +5,13 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.roster.Member;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
+import lamplighter.transport.http.Tally;
 import lamplighter.transport.http.Upstream;
 
 /** Takes each request from the edge's relay, finds its hostname, and starts its {@link Passage}. */
@@ -57,12 +57,7 @@ public final class Proxy implements Handler {
     }
 
     @Override
-    public void refused(String reason) {
-        metrics.refused(reason);
-    }
-
-    @Override
-    public void failed(HttpResponseStatus status) {
-        metrics.failed(status.code());
+    public Tally tally() {
+        return metrics.tally();
     }
 }

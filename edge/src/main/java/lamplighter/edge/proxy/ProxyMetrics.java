@@ -8,43 +8,39 @@ import java.util.List;
 import lamplighter.node.Meters;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.transport.http.Answers;
+import lamplighter.transport.http.Tally;
 
 /** What the proxy counts. No label names a hostname. */
 final class ProxyMetrics {
     private final Counter requests;
-    private final Counter refusals;
-    private final Counter failures;
+    private final Tally tally;
     private final Counter reroutes;
     private final Histogram holds;
 
     ProxyMetrics(PrometheusRegistry registry, WaitingRoom room) {
         var meters = new Meters(registry, "lamplighter_edge_");
         requests = meters.counter("requests", "Well-formed requests received.");
-        refusals = meters.counter("refusals", "Requests refused without reaching an app.", "reason");
-        failures =
-                meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status");
+        tally = new Tally(
+                meters.counter("refusals", "Requests refused without reaching an app.", "reason"),
+                meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status"));
         reroutes =
                 meters.counter("reroutes", "Requests routed again because a box refused them or took no connection.");
         holds = meters.seconds(
                 "hold", "How long each held request waited.", new double[] {0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25});
         meters.gauge("held_requests", "Requests waiting for a route.", room::seated);
         for (Refusal refusal : Refusal.values()) {
-            refusals.initLabelValues(refusal.text());
+            tally.refusals().initLabelValues(refusal.text());
         }
-        List.of(Answers.OVERLOADED, Answers.UNREACHABLE).forEach(refusals::initLabelValues);
-        List.of("502", "504").forEach(failures::initLabelValues);
+        List.of(Answers.OVERLOADED, Answers.UNREACHABLE).forEach(tally.refusals()::initLabelValues);
+        List.of("502", "504").forEach(tally.failures()::initLabelValues);
     }
 
     void received() {
         requests.inc();
     }
 
-    void refused(String reason) {
-        refusals.labelValues(reason).inc();
-    }
-
-    void failed(int status) {
-        failures.labelValues(Integer.toString(status)).inc();
+    Tally tally() {
+        return tally;
     }
 
     void rerouted() {

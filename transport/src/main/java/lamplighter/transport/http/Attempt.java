@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * request if nothing was written, or if a box answered with a refusal. Every other failure may have reached an app.
  */
 final class Attempt {
+    private static final int AGE_PER_PATIENCE = 16;
+    private static final Duration MOST_PATIENCE = Duration.ofMillis(500);
+
     private enum State {
         CONNECTING,
         SENT,
@@ -35,18 +39,21 @@ final class Attempt {
     private final Reply reply;
     private final Loop loop;
     private final Upstream upstream;
+    private final long patientUntil;
     private State state = State.CONNECTING;
 
     private @Nullable Outbound outbound;
     private String refusal = "";
     private boolean reusable;
 
-    Attempt(Exchange exchange, Upload upload, Reply reply, Loop loop, Upstream upstream) {
+    Attempt(Exchange exchange, Upload upload, Reply reply, Loop loop, Upstream upstream, long now) {
         this.exchange = exchange;
         this.upload = upload;
         this.reply = reply;
         this.loop = loop;
         this.upstream = upstream;
+        long age = now - exchange.receivedAt();
+        patientUntil = upstream.isBox() ? now + Math.min(age / AGE_PER_PATIENCE, MOST_PATIENCE.toNanos()) : now;
     }
 
     void start() {
@@ -63,6 +70,11 @@ final class Attempt {
 
     Upstream upstream() {
         return upstream;
+    }
+
+    /** A request that has been held can wait a little longer for a busy connection, which spares a handshake. */
+    long patienceLeft(long now) {
+        return patientUntil - now;
     }
 
     boolean mayHaveReachedApp() {

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
@@ -36,7 +37,8 @@ public final class Exchange {
     private Observer observer = Observer.NONE;
     private @Nullable Attempt attempt;
     private boolean open = true;
-    private long progressedAt = System.nanoTime();
+    private final long receivedAt = System.nanoTime();
+    private long progressedAt = receivedAt;
 
     Exchange(Inbound inbound, Loop loop, HttpRequest request) {
         this.inbound = inbound;
@@ -97,7 +99,7 @@ public final class Exchange {
             request.headers().set(EXPECT, HttpHeaderValues.CONTINUE);
         }
         progressed();
-        attempt = new Attempt(this, upload, reply, loop, upstream);
+        attempt = new Attempt(this, upload, reply, loop, upstream, progressedAt);
         attempt.start();
     }
 
@@ -112,7 +114,7 @@ public final class Exchange {
         if (upload.isCommitted() || (attempt != null && attempt.mayHaveReachedApp())) {
             fail(status.code() < 500 ? status : BAD_GATEWAY, detail);
         } else if (open) {
-            loop.handler().refused(reason);
+            loop.handler().tally().refused(reason);
             answer(Answers.refusal(status, reason, detail));
         }
     }
@@ -120,7 +122,7 @@ public final class Exchange {
     /** Ends the exchange with our own error, dropping any held reply. A reply that has begun is cut off. */
     public void fail(HttpResponseStatus status, String detail) {
         if (open) {
-            loop.handler().failed(status);
+            loop.handler().tally().failed(status);
             answer(Answers.text(status, detail));
         }
     }
@@ -240,12 +242,20 @@ public final class Exchange {
                 fail(REQUEST_TIMEOUT, "The client stalled.");
             }
         } else if (still > (reply.hasBegun() ? limits.quiet() : limits.reply()).toNanos()) {
-            fail(GATEWAY_TIMEOUT, "The app may have seen the request, but did not answer in time.");
+            if (attempt != null && !attempt.mayHaveReachedApp()) {
+                refuse(SERVICE_UNAVAILABLE, Answers.OVERLOADED, "No connection towards the app came free in time.");
+            } else {
+                fail(GATEWAY_TIMEOUT, "The app may have seen the request, but did not answer in time.");
+            }
         }
     }
 
     void progressed() {
         progressedAt = System.nanoTime();
+    }
+
+    long receivedAt() {
+        return receivedAt;
     }
 
     boolean isUpgrade() {

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * know whether an app saw that. It sends a refusal unasked and acts on nothing more. A request that crosses this
  * farewell takes it for its answer, which is true.
  */
-final class Inbound extends ChannelInboundHandlerAdapter {
+final class Inbound extends Connection {
     private static final System.Logger LOG = System.getLogger(Inbound.class.getName());
     /** Pieces of pipelined requests. Beyond this the connection closes after the current reply. */
     private static final int MAX_BACKLOG = 256;
@@ -40,7 +39,6 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     /** While draining, a busy client is left time to send one more request, whose reply tells it to reconnect. */
     private static final Duration DRAINING_IDLE = Duration.ofSeconds(1);
 
-    private final Channel channel;
     private final InetSocketAddress peer;
     private final Loop loop;
     private final RequestDecoder decoder;
@@ -48,14 +46,13 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange exchange;
     private boolean headRequest;
     private boolean dispatching;
-    private boolean unflushed;
     private boolean takesRequests = true;
     private boolean closing;
     private boolean lingering;
     private long idleSince = System.nanoTime();
 
     Inbound(Channel channel, Loop loop) {
-        this.channel = channel;
+        super(channel);
         this.loop = loop;
         peer = (InetSocketAddress) channel.remoteAddress();
         decoder = new RequestDecoder(loop.limits());
@@ -136,10 +133,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     }
 
     void updateReading() {
-        boolean reading = backlog.isEmpty() && (exchange == null || exchange.wantsInput());
-        if (channel.config().isAutoRead() != reading) {
-            channel.config().setAutoRead(reading);
-        }
+        setReading(backlog.isEmpty() && (exchange == null || exchange.wantsInput()));
     }
 
     void replied(boolean keepAlive) {
@@ -173,7 +167,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     }
 
     private void reject(Rejection rejection) {
-        loop.handler().refused(rejection.reason());
+        loop.handler().tally().refused(rejection.reason());
         sayLast(Answers.refusal(rejection.status(), rejection.reason(), rejection.detail()));
     }
 
@@ -235,18 +229,6 @@ final class Inbound extends ChannelInboundHandlerAdapter {
         stopDecoding();
         if (!backlog.isEmpty()) {
             cutOff(); // The client did not wait for the 101, and its first bytes were read as HTTP.
-        }
-    }
-
-    void write(Object piece) {
-        unflushed = true;
-        var _ = channel.write(piece, channel.voidPromise());
-    }
-
-    void flush() {
-        if (unflushed) {
-            unflushed = false;
-            channel.flush();
         }
     }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
  * The bounds on one relay. Timeouts are checked once a second.
  *
  * @param connections incoming connections; more are refused as overloaded
+ * @param sockets incoming and upstream connections together
  * @param headerBytes all the headers of one request or reply; the request line may take half as many more
  * @param bodyBytes one request's body
  * @param head from a request's first byte to the end of its headers
@@ -18,6 +19,7 @@ import java.time.Duration;
  */
 public record Limits(
         int connections,
+        int sockets,
         int headerBytes,
         long bodyBytes,
         Duration head,
@@ -36,6 +38,7 @@ public record Limits(
      */
     public static final Limits BOX = new Limits(
             20_000,
+            60_000,
             CLIENT_HEADER_BYTES + 4096,
             Long.MAX_VALUE,
             Duration.ofMinutes(1),
@@ -50,9 +53,13 @@ public record Limits(
         return headerBytes / 128;
     }
 
+    int lineBytes() {
+        return headerBytes / 2;
+    }
+
     HttpDecoderConfig decoding() {
         return new HttpDecoderConfig()
-                .setMaxInitialLineLength(headerBytes / 2)
+                .setMaxInitialLineLength(lineBytes())
                 .setMaxHeaderSize(headerBytes)
                 .setMaxChunkSize(Integer.MAX_VALUE);
     }

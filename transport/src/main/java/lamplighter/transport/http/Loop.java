@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.net.ConnectException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,13 +30,13 @@ final class Loop {
     private final Future<?> sweeper;
     private boolean draining;
 
-    Loop(EventLoop eventLoop, Limits limits, Pool pool, Handler handler, @Nullable MutualTls toBoxes) {
+    Loop(EventLoop eventLoop, Limits limits, Descriptors descriptors, Handler handler, @Nullable MutualTls toBoxes) {
         this.eventLoop = eventLoop;
         this.limits = limits;
         this.handler = handler;
         this.toBoxes = toBoxes;
-        this.pool = pool;
-        lender = new Lender(this, pool);
+        pool = new Pool(limits.upstreamIdle());
+        lender = new Lender(this, pool, descriptors);
         sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -56,8 +57,30 @@ final class Loop {
             throw new IllegalArgumentException("an edge forwards only to boxes, and a box only to apps: " + upstream);
         }
         return key == null || toBoxes == null
-                ? Sockets.dial(eventLoop, upstream.address())
+                ? checked(Sockets.dial(eventLoop, upstream.address()), upstream.check())
                 : Sockets.dialPinned(eventLoop, upstream.address(), toBoxes, key);
+    }
+
+    private Future<Channel> checked(Future<Channel> dial, Upstream.@Nullable Check check) {
+        if (check == null) {
+            return dial;
+        }
+        Promise<Channel> passed = eventLoop.newPromise();
+        dial.addListener(_ -> {
+            if (!dial.isSuccess()) {
+                passed.setFailure(dial.cause());
+                return;
+            }
+            check.run(verdict -> {
+                if (verdict && dial.getNow().isActive()) {
+                    passed.setSuccess(dial.getNow());
+                } else {
+                    Sockets.closeNow(dial.getNow());
+                    passed.setFailure(new ConnectException("its address may have passed to another"));
+                }
+            });
+        });
+        return passed;
     }
 
     void abandon(Upstream upstream) {
@@ -80,7 +103,7 @@ final class Loop {
         sweeper.cancel(false);
         eventLoop.execute(() -> {
             List.copyOf(inbounds).forEach(Inbound::cutOff);
-            pool.closeStale(System.nanoTime() + 2 * limits.upstreamIdle().toNanos());
+            pool.closeAll();
         });
     }
 
@@ -93,6 +116,7 @@ final class Loop {
     private void sweep() {
         long now = System.nanoTime();
         pool.closeStale(now);
+        lender.shareRoom();
         List.copyOf(inbounds).forEach(inbound -> inbound.checkTimeouts(now));
     }
 
@@ -113,12 +137,12 @@ final class Loop {
         eventLoop.execute(task);
     }
 
-    Limits limits() {
-        return limits;
+    void after(long nanos, Runnable task) {
+        var _ = eventLoop.schedule(task, nanos, TimeUnit.NANOSECONDS);
     }
 
-    <T> Promise<T> newPromise() {
-        return eventLoop.newPromise();
+    Limits limits() {
+        return limits;
     }
 
     Handler handler() {

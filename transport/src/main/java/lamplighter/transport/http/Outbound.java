@@ -2,7 +2,6 @@ package lamplighter.transport.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMessage;
@@ -13,21 +12,19 @@ import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt}. */
-final class Outbound extends ChannelInboundHandlerAdapter {
+final class Outbound extends Connection {
     /** A box has checked each header of a reply already. */
     private static final HttpHeadersFactory UNCHECKED =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-    private final Channel channel;
     private final Pool pool;
     private final Upstream upstream;
     private @Nullable Attempt attempt;
     private boolean expectsNoBody;
-    private boolean unflushed;
     private long idleSince;
 
     Outbound(Channel channel, Upstream upstream, Pool pool, Limits limits) {
-        this.channel = channel;
+        super(channel);
         this.upstream = upstream;
         this.pool = pool;
         var decoder =
@@ -67,30 +64,8 @@ final class Outbound extends ChannelInboundHandlerAdapter {
         channel.pipeline().remove(HttpRequestEncoder.class);
     }
 
-    void write(Object piece) {
-        unflushed = true;
-        var _ = channel.write(piece, channel.voidPromise());
-    }
-
-    void flush() {
-        if (unflushed) {
-            unflushed = false;
-            channel.flush();
-        }
-    }
-
-    boolean isWritable() {
-        return channel.isWritable();
-    }
-
     boolean isOpen() {
         return channel.isActive();
-    }
-
-    void setReading(boolean reading) {
-        if (channel.config().isAutoRead() != reading) {
-            channel.config().setAutoRead(reading);
-        }
     }
 
     void close() {

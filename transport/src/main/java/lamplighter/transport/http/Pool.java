@@ -1,31 +1,29 @@
 package lamplighter.transport.http;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's idle upstream connections. The newest is used first, so that spare ones age out. */
 final class Pool {
-    private final Map<Upstream, ArrayDeque<Outbound>> idle = new HashMap<>();
+    private final Map<Upstream, ArrayDeque<Outbound>> byUpstream = new HashMap<>();
+    private final LinkedHashSet<Outbound> oldestFirst = new LinkedHashSet<>();
     private final long idleNanos;
-    private final int capacity;
-    private int size;
 
-    /** The loops together keep no more idle connections than the relay takes incoming ones. */
-    Pool(Limits limits, int loops) {
-        capacity = Math.ceilDiv(limits.connections(), loops);
-        idleNanos = limits.upstreamIdle().toNanos();
+    Pool(Duration longestIdle) {
+        idleNanos = longestIdle.toNanos();
     }
 
     @Nullable
     Outbound take(Upstream upstream, long now) {
-        ArrayDeque<Outbound> waiting = idle.get(upstream);
-        while (waiting != null && !waiting.isEmpty()) {
-            Outbound outbound = waiting.removeLast();
-            size--;
+        ArrayDeque<Outbound> idle = byUpstream.get(upstream);
+        while (idle != null && !idle.isEmpty()) {
+            Outbound outbound = idle.removeLast();
+            oldestFirst.remove(outbound);
             if (outbound.isOpen() && !isStale(outbound, now)) {
                 return outbound;
             }
@@ -35,40 +33,47 @@ final class Pool {
     }
 
     void put(Outbound outbound) {
-        if (size == capacity) {
-            outbound.close();
-            return;
-        }
-        size++;
-        idle.computeIfAbsent(outbound.upstream(), _ -> new ArrayDeque<>()).addLast(outbound);
+        oldestFirst.add(outbound);
+        byUpstream.computeIfAbsent(outbound.upstream(), _ -> new ArrayDeque<>()).addLast(outbound);
     }
 
     void remove(Outbound outbound) {
-        ArrayDeque<Outbound> waiting = idle.get(outbound.upstream());
-        if (waiting != null && waiting.remove(outbound)) {
-            size--;
+        ArrayDeque<Outbound> idle = byUpstream.get(outbound.upstream());
+        if (oldestFirst.remove(outbound) && idle != null) {
+            idle.remove(outbound);
         }
+    }
+
+    /** Closes the connection that has been idle longest. False if there is none. */
+    boolean closeOldest() {
+        if (oldestFirst.isEmpty()) {
+            return false;
+        }
+        close(oldestFirst.getFirst());
+        return true;
     }
 
     void closeAll(Upstream upstream) {
-        ArrayDeque<Outbound> waiting = idle.get(upstream);
-        if (waiting != null) {
-            closeOldest(waiting, _ -> true);
+        ArrayDeque<Outbound> idle = byUpstream.get(upstream);
+        if (idle != null) {
+            List.copyOf(idle).forEach(this::close);
         }
+    }
+
+    void closeAll() {
+        List.copyOf(oldestFirst).forEach(this::close);
     }
 
     void closeStale(long now) {
-        for (ArrayDeque<Outbound> waiting : List.copyOf(idle.values())) {
-            closeOldest(waiting, outbound -> isStale(outbound, now));
+        while (!oldestFirst.isEmpty() && isStale(oldestFirst.getFirst(), now)) {
+            closeOldest();
         }
-        idle.values().removeIf(ArrayDeque::isEmpty);
+        byUpstream.values().removeIf(ArrayDeque::isEmpty);
     }
 
-    private void closeOldest(ArrayDeque<Outbound> waiting, Predicate<Outbound> unwanted) {
-        while (!waiting.isEmpty() && unwanted.test(waiting.getFirst())) {
-            size--;
-            waiting.removeFirst().close();
-        }
+    private void close(Outbound outbound) {
+        remove(outbound);
+        outbound.close();
     }
 
     private boolean isStale(Outbound outbound, long now) {

@@ -71,7 +71,12 @@ enum Rejection {
         if (host == null || hosts.hasNext()) {
             return BAD_HOST;
         }
-        return acceptTarget(request, host) ? null : BAD_TARGET;
+        if (!acceptTarget(request, host)) {
+            return BAD_TARGET;
+        }
+        // Escaping can triple a target, and the next server measures the line as it is sent on.
+        int lineBytes = request.method().name().length() + request.uri().length() + "  HTTP/1.1".length();
+        return lineBytes > limits.lineBytes() ? LONG_LINE : null;
     }
 
     private static boolean acceptTarget(HttpRequest request, String host) {

@@ -12,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import lamplighter.node.HostPort;
@@ -28,25 +27,22 @@ import org.jspecify.annotations.Nullable;
  * on each {@link Exchange}. Unless it says otherwise, a method may be called from any thread.
  */
 public final class Relay implements AutoCloseable {
-    /** Connections over the limit that are still told why. Further ones are closed at once. */
-    private static final int OVERFLOW = 256;
     /** The largest read, and so the most by which a request can overshoot a bound on its buffers. */
     private static final int READ_BYTES = 32 * 1024;
 
     private final EventLoopGroup group;
-    private final Limits limits;
     private final Handler handler;
     private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
-    private final AtomicInteger connections = new AtomicInteger();
+    private final Descriptors descriptors;
     private volatile @Nullable Channel listener;
 
     private Relay(EventLoopGroup group, Limits limits, Handler handler, @Nullable MutualTls toBoxes) {
         this.group = group;
-        this.limits = limits;
         this.handler = handler;
         int count = (int) StreamSupport.stream(group.spliterator(), false).count();
+        descriptors = new Descriptors(limits, count);
         for (EventExecutor executor : group) {
-            loops.put(executor, new Loop((EventLoop) executor, limits, new Pool(limits, count), handler, toBoxes));
+            loops.put(executor, new Loop((EventLoop) executor, limits, descriptors, handler, toBoxes));
         }
     }
 
@@ -73,8 +69,9 @@ public final class Relay implements AutoCloseable {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES));
         var port = Listening.open(server, address, HostPort.of(address).toString(), channel -> {
-            var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-            if (connections.incrementAndGet() > limits.connections() + OVERFLOW) {
+            descriptors.accepted(channel);
+            loopOf(channel).lender().makeRoom(0);
+            if (descriptors.isOverflowing()) {
                 Sockets.closeNow(channel);
             } else {
                 accepted.accept(channel);
@@ -89,7 +86,7 @@ public final class Relay implements AutoCloseable {
         Loop loop = loopOf(channel);
         if (loop.isDraining()) {
             turnAway(channel, Answers.CLOSING);
-        } else if (connections.get() > limits.connections()) {
+        } else if (descriptors.isOverloaded()) {
             turnAway(channel, Answers.OVERLOADED);
         } else {
             loop.add(channel);
@@ -98,7 +95,7 @@ public final class Relay implements AutoCloseable {
 
     /** Refuses the connection's first request unread, and closes it. On its event loop only. */
     public void turnAway(Channel channel, String reason) {
-        handler.refused(reason);
+        handler.tally().refused(reason);
         loopOf(channel).add(channel).turnAway(reason);
     }
 
@@ -109,7 +106,12 @@ public final class Relay implements AutoCloseable {
 
     /** Open incoming connections. */
     public int connections() {
-        return connections.get();
+        return descriptors.incoming();
+    }
+
+    /** Connections to upstreams: dialling, lent and idle. */
+    public int upstreamConnections() {
+        return descriptors.upstream();
     }
 
     /** Stops listening, and closes each HTTP connection after its current reply. Completes when none is left. */
