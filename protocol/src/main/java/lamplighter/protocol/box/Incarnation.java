@@ -69,6 +69,7 @@ final class Incarnation {
     private final LocalTick born;
     private final Heart heart;
     private final Lease lease;
+    private final Reachability reachability;
     private final Condition condition;
     private final Audience audience;
     private final Vouching vouching;
@@ -77,8 +78,7 @@ final class Incarnation {
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
     private @Nullable LocalTick lapsedAt;
-    private LocalTick runningSince = LocalTick.LONG_AGO;
-    private LocalTick inVainSince = LocalTick.LONG_AGO;
+
     private Scheduler.Timer settled = Scheduler.Timer.NONE;
 
     Incarnation(
@@ -99,12 +99,13 @@ final class Incarnation {
         id = context.uniqueId();
         born = context.now();
         known = follower.roster();
-        var wiring = new Wiring();
-        heart = new Heart(context, profile.box(), id, vacancy.tag(), wiring);
-        lease = new Lease(context, wiring);
+
+        heart = new Heart(context, profile.box(), id, vacancy.tag(), new ForHeart());
+        lease = new Lease(context, new ForLease());
+        reachability = new Reachability(context, heart.grace(), lease, follower);
         condition = new Condition(context, vacancy.strikes());
-        audience = new Audience(scope, id, wiring);
-        vouching = new Vouching(context, profile.pool(), wiring);
+        audience = new Audience(scope, id, new ForAudience());
+        vouching = new Vouching(context, profile.pool(), new ForVouching());
         duty = new Duty(scope, follower, profile.box(), id, heart, audience::isLongAttended);
     }
 
@@ -180,9 +181,10 @@ final class Incarnation {
         Member member = self == null ? roster.named(profile.box()) : null;
         if (member != null && member.incarnation().equals(id)) {
             self = member.asOwner();
-            holdings = new Holdings(context, agentsThread, self, follower, known, apps, new Wiring());
+            holdings = new Holdings(context, agentsThread, self, follower, known, apps, new ForHoldings());
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
-            lease.update(heart.allowsUntil());
+            reachability.admitted();
+            updateLease();
             heart.beatSoon();
         }
         known = roster;
@@ -195,30 +197,28 @@ final class Incarnation {
         }
     }
 
-    /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. */
-    private boolean beatsInVain() {
-        boolean landing = !context.elapsed(heart.grace().lastLanded(), Timings.LONGEST_LEASE.dividedBy(2));
-        inVainSince = self == null || lease.isRunning() || !landing ? context.now() : inVainSince;
-        return inVainSince.plus(Timings.LONGEST_LEASE).isBefore(heart.grace().lastLanded());
-    }
-
     private @Nullable String complaint() {
-        if (beatsInVain()) {
+        if (holdings == null) {
+            return agent.complaint();
+        } else if (reachability.beatsInVain()) {
             String why = "its beats get through, and its reads of the roster do not";
-            if (!requireNonNull(holdings).all().isEmpty()) { // With frozen apps it can hand nothing over.
+            if (!holdings.all().isEmpty()) { // With frozen apps it can hand nothing over.
                 context.scheduler().execute(() -> agent.died(why));
             }
             return why;
         }
-        boolean stuck = holdings != null
-                && (holdings.isStuck() || follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0)
-                && lease.isRunning()
-                && context.elapsed(runningSince.orLater(heart.grace().lastOutage()), Timings.LONGEST_LEASE.dividedBy(2))
-                && !context.climate().throttling(context.now());
-        return stuck ? "its beats get through, and its claims or reads do not" : agent.complaint();
+        return reachability.isStuck(holdings)
+                ? "its beats get through, and its claims or reads do not"
+                : agent.complaint();
     }
 
-    private final class Wiring implements Heart.Body, Lease.Holder, Holdings.Host, Audience.Speaker, Vouching.Host {
+    private void updateLease() {
+        if (self != null) {
+            lease.update(heart.allowsUntil());
+        }
+    }
+
+    private final class ForHeart implements Heart.Body {
         @Override
         public Beat compose(long sequence) {
             // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
@@ -252,9 +252,7 @@ final class Incarnation {
 
         @Override
         public void termsChanged() {
-            if (self != null) {
-                lease.update(heart.allowsUntil());
-            }
+            updateLease();
         }
 
         @Override
@@ -266,7 +264,9 @@ final class Incarnation {
         public void wentBack(String evidence) {
             follower.distrust(evidence);
         }
+    }
 
+    private final class ForLease implements Lease.Holder {
         @Override
         public void confirmMembership(Runnable confirmed) {
             // A roster without us, or damage, ends the incarnation before this callback could run.
@@ -290,7 +290,7 @@ final class Incarnation {
                 agent.resumed();
             }
             lapsedAt = null;
-            runningSince = context.now();
+            reachability.leaseBegan();
             audience.tellAll();
             requireNonNull(holdings).resume();
         }
@@ -302,7 +302,9 @@ final class Incarnation {
             audience.tellAll();
             context.report(Event.LAPSED, "the lease lapsed, and the apps are frozen: " + heart.trouble());
         }
+    }
 
+    private final class ForHoldings implements Holdings.Host {
         @Override
         public boolean leaseRunning() {
             return lease.isRunning();
@@ -316,7 +318,9 @@ final class Incarnation {
                 settled = context.after(SETTLED_FOR, heart::beatSoon);
             }
         }
+    }
 
+    private final class ForAudience implements Audience.Speaker {
         @Override
         public LocalTick leaseUntil() {
             return lease.until();
@@ -353,7 +357,9 @@ final class Incarnation {
                 case ToBox.Hello _ -> {}
             }
         }
+    }
 
+    private final class ForVouching implements Vouching.Host {
         @Override
         public List<ToBox.Hello> edges() {
             return audience.edges();
@@ -371,7 +377,7 @@ final class Incarnation {
 
         @Override
         public void vouched() {
-            termsChanged();
+            updateLease();
         }
 
         @Override

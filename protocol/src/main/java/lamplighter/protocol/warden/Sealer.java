@@ -44,9 +44,7 @@ final class Sealer {
      * @return the next moment at which a watch will be complete
      */
     LocalTick review(Timings timings, Duration deference) {
-        LocalTick now = context.now();
-        Duration usualLease = Spans.min(timings.lease(), READ_SILENT);
-        LocalTick next = now.plus(usualLease);
+        LocalTick next = context.now().plus(READ_SILENT);
         for (Sighting sighting : watch.sightings()) {
             if (sighting.busy) {
                 continue;
@@ -59,27 +57,39 @@ final class Sealer {
                 continue;
             }
             Silence silence = sighting.silence;
-            Beat beat = sighting.isRead() ? sighting.beat() : null;
-            if (member != null && beat == null && sighting.isRead()) {
+            if (member != null && sighting.isRead() && sighting.beat() == null) {
                 sealUnreadable(sighting, member);
             } else if (silence != null && !Beat.signalsSeal(sighting.signal) && !sighting.box.equals(self)) {
-                Withdrawals.Notice notice = withdrawals.against(sighting.box, beat);
-                Duration lease = notice != null ? notice.lease() : beat != null ? beat.lease() : usualLease;
-                LocalTick since = beat == null ? silence.seemsSince(now) : silence.since();
-                LocalTick due = since.plus(lease);
-                due = (notice == null ? due : due.orLater(notice.at())).plus(deference);
-                if (now.isBefore(due)) {
-                    next = next.orEarlier(due);
-                } else if (hadItsChance(since, lease, notice, timings)) {
-                    if (!sighting.isRead()) {
-                        watch.read(sighting); // Only the body says which lease it stated, and when it was sent.
-                    } else if (beat != null && silence.outlasts(lease, now)) {
-                        seal(sighting, beat, lease, notice != null);
-                    }
-                }
+                next = next.orEarlier(judge(sighting, silence, timings, deference));
             }
         }
         return next;
+    }
+
+    /** Reads or seals a beat whose time has come, and returns when to look at it again without any news. */
+    private LocalTick judge(Sighting sighting, Silence silence, Timings timings, Duration deference) {
+        LocalTick now = context.now();
+        Beat beat = sighting.isRead() ? sighting.beat() : null;
+        Withdrawals.Notice notice = withdrawals.against(sighting.box, beat);
+        if (notice != null && !sighting.isRead() && silence.since().isBefore(notice.noticedBy())) {
+            watch.read(sighting); // So that the seal need not wait for it.
+            return now.plus(READ_SILENT);
+        }
+        Duration lease =
+                notice != null ? notice.lease() : beat != null ? beat.lease() : Spans.min(timings.lease(), READ_SILENT);
+        LocalTick since = beat == null ? silence.seemsSince(now) : silence.since();
+        LocalTick due = since.plus(lease);
+        due = (notice == null ? due : due.orLater(notice.at())).plus(deference);
+        if (now.isBefore(due)) {
+            return due;
+        } else if (hadItsChance(since, lease, notice, timings)) {
+            if (!sighting.isRead()) {
+                watch.read(sighting); // Only the body says which lease it stated, and when it was sent.
+            } else if (beat != null && silence.at(watch.storeNow()).outlasts(lease, now)) {
+                seal(sighting, beat, lease, notice != null);
+            }
+        }
+        return now.plus(READ_SILENT);
     }
 
     private boolean hasNews(Sighting sighting, @Nullable Member member) {
@@ -104,7 +114,7 @@ final class Sealer {
     private boolean hadItsChance(
             LocalTick since, Duration lease, Withdrawals.@Nullable Notice notice, Timings timings) {
         return notice != null
-                ? grace.workedFor(Withdrawals.GRACE, notice.at().minus(lease).plus(Withdrawals.NOTICED_WITHIN))
+                ? grace.workedFor(Withdrawals.GRACE, notice.noticedBy())
                 : grace.workedFor(timings.grace(), since.plus(Timings.beatPeriod(lease, false)));
     }
 

@@ -15,14 +15,20 @@ import org.jspecify.annotations.Nullable;
 /** A warden's note of the terms that witnesses have withdrawn from. A beat that names one has only its short lease. */
 public final class Withdrawals {
     /** A live box notices a lost witness within this long, and beats at once to name another. */
-    public static final Duration NOTICED_WITHIN = Duration.ofMillis(1200);
+    static final Duration NOTICED_WITHIN = Duration.ofMillis(1200);
     /** The bucket must have worked for this long after that, before the box is sealed. */
     public static final Duration GRACE = Duration.ofSeconds(1);
 
     private static final Duration KEPT = Timings.LONGEST_LEASE;
 
     /** @param lease the short lease that applies */
-    public record Notice(LocalTick at, Duration lease) {}
+    public record Notice(LocalTick at, Duration lease) {
+
+        /** By when a live box had noticed that its witness was lost. */
+        public LocalTick noticedBy() {
+            return at.minus(lease).plus(NOTICED_WITHIN);
+        }
+    }
 
     private record Entry(String edge, ToBox.Withdrawal withdrawal, LocalTick at) {
         boolean ends(Beat beat) {

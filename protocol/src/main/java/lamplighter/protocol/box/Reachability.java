@@ -1,0 +1,56 @@
+package lamplighter.protocol.box;
+
+import java.time.Duration;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Grace;
+import lamplighter.protocol.membership.Lease;
+import lamplighter.protocol.ownership.Holdings;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+
+/** Notices a member whose beats get through while its other calls do not. No warden would ever seal it. */
+final class Reachability {
+
+    private static final Duration LATELY = Timings.LONGEST_LEASE.dividedBy(2);
+
+    private final Context context;
+    private final Grace beats;
+    private final Lease lease;
+    private final RosterFollower follower;
+
+    private LocalTick runningSince = LocalTick.LONG_AGO;
+    private LocalTick inVainSince;
+
+    Reachability(Context context, Grace beats, Lease lease, RosterFollower follower) {
+        this.context = context;
+        this.beats = beats;
+        this.lease = lease;
+        this.follower = follower;
+        inVainSince = context.now();
+    }
+
+    void admitted() {
+        inVainSince = context.now();
+    }
+
+    void leaseBegan() {
+        runningSince = context.now();
+    }
+
+    /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. */
+    boolean beatsInVain() {
+        if (lease.isRunning() || context.elapsed(beats.lastLanded(), LATELY)) {
+            inVainSince = context.now();
+        }
+        return inVainSince.plus(Timings.LONGEST_LEASE).isBefore(beats.lastLanded());
+    }
+
+    /** Whether claims or reads hang, with no outage or throttling to explain it. */
+    boolean isStuck(Holdings holdings) {
+        return (holdings.isStuck() || follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0)
+                && lease.isRunning()
+                && context.elapsed(runningSince.orLater(beats.lastOutage()), LATELY)
+                && !context.climate().throttling(context.now());
+    }
+}
