@@ -19,11 +19,36 @@ a late beat and a seal cannot both win. Nobody acts on a private opinion of who 
 | Stamps, and watching the same version for a whole lease | 0.36 s at the median and 0.91 s at p99, from last beat to seal, on separate machines | A new warden must watch from the start |
 
 We chose the watch. Its weakness is met by two backup wardens that watch all the time, and by the `Logbook` and `Glance`
-that the simulator's failures led to (see [simulation](simulation.md)). What is left: after an outage, a lease over 8 s can
-overrun the 15 s deadline by its excess.
+that the simulator's failures led to (see [simulation](simulation.md)). 
 
 **A wrong turn.** A backward step of the store's clock blocked every seal. The first fix (9b35836) sealed on the watch alone
 once it had run 3 s over. That let a node's own clock decide. 4fffd7d moves the stamp back with the clock instead.
+
+## Dating a beat that nobody watched
+
+A beat stored just before an outage is first seen just after it. The watch then takes a whole lease, so at 12.5 s or 20 s the
+15 s deadline was missed by design, and the simulator's checker had been told to allow it. An independent reader objected.
+
+| option | weakness |
+|---|---|
+| Trust the stamp if the store's clock kept pace with ours across the outage | A step back and its correction cancel, and a beat stamped between them looks old while its box still serves. Not built. |
+| A clock carried in the roster, advanced by each writer | It loses the whole outage for a box that first sees the last revision afterwards, which is the case to solve. Not built. |
+| The beat says how long after a read of revision R it was sent. Whoever saw a later revision knows a moment after that read. | About 80 bytes a beat. No use to a box that was not following the roster. |
+
+We built the third (`Landmarks`). It rests on elapsed time and the order of revisions alone. With the checker's allowance removed,
+10 of 6,000 seeds failed at first:
+
+- Two were early seals, both after a step of the store's clock. In one, a box's clock had stood still, so it understated its
+  delay. In the other a rollback had issued a revision twice. A landmark now counts only if the store's clock has kept pace since, and
+  `recover` clears them.
+- Most were joiners that died before an outage, and were admitted after it. A stale joiner is no longer admitted.
+- The rest were boxes that had been away since long before the death. They cannot know, and for them the allowance stays.
+
+## Resuming after an outage
+
+A lapsed box needs a beat and then a read of the roster. The read queued behind the poll that had been failing throughout, whose
+copies were by then 2.5 s apart. It now replaces that poll. In simulation, all 600 boxes serve again within a second of the
+bucket's return, and all 3,000 within about 3 s, which is the throttle's time for two requests each and their retries.
 
 ## A resend is a new beat
 
