@@ -62,8 +62,30 @@ a second saw them pile up, to over a minute each. Now a loser folds nothing and 
 attempt is little more than a read and a write. The writer that would pass that bound reserves, and folds for everybody.
 At the same rate, 60 commands against 40,000 hostnames then took 1.4 to 3.0 s each, JVM start included, at a lower machine load.
 
+## A move that is never a 404
+
+Rule 10 takes a hostname from its old app before the new one gets it, so two commits are unavoidable. Between them the name was
+unknown, or worse, went to a wildcard's app. The tombstone now names the heir, as a suffix of its status that the first release
+skips. Edges hold on it, and finish a move that has stood for two looks. Letting edges fall back to the old app after a timeout
+would need no writer, but a slow operator could then commit a floor below the generation that they had used.
+
+## Collecting tombstones
+
+A tombstone does two jobs: it says which slot to fence against stale edges, and how high to start. Whatever forgets it must do both
+for a name that it no longer knows. These were weighed, and only the last was built.
+
+| option | why not |
+|---|---|
+| A floor for each page or for the catalog | Every new hostname then needs its slot raised, which is a handover on the path of an add. The first release would drop the field, or ignore it and break rule 10. It does not fence. |
+| A filter of forgotten names | It fills up, and then is that floor. |
+| **Raise and fence every slot, then forget** | One paced handover for each slot. Afterwards no writer needs to know that anything was forgotten. |
+
+The plan is a row, so rivals share it and the first release carries it along. At 25 removals a second, the threshold of 100,000
+means a collection about hourly, and every five hours at a million hostnames (arithmetic).
+
 ## What is left
 
-- Tombstones are never collected, so the catalog grows with every hostname that it has ever held.
+- A binding keeps the name of each app that was deleted in its slot.
+- With `slots` above 16,384, a slot opened after a collection is protected only by the writer's floor, which the first release does not set.
 - The last 512 to 2,048 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
 - The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.

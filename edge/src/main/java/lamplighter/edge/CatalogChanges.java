@@ -5,11 +5,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import lamplighter.edge.admin.Changes;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.Caretaker;
 import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.operator.Progress;
 
-/** The API's writes. They have a protocol thread of their own, because folding a catalog page must not delay a route. */
+/** The edge's writes. They have a protocol thread of their own, because folding a catalog page must not delay a route. */
 final class CatalogChanges implements Changes {
     private final Context context;
     private final HostChanges changes;
@@ -20,6 +22,10 @@ final class CatalogChanges implements Changes {
         this.context = context;
         this.changes = new HostChanges(context);
         this.written = written;
+    }
+
+    void startUpkeep(CatalogFollower catalog) {
+        context.scheduler().execute(new Caretaker(context, catalog, changes)::start);
     }
 
     @Override

@@ -32,6 +32,7 @@ final class Edge implements AutoCloseable {
     private final EventLoopGroup proxyLoops;
     private final Router router;
     private final Relay relay;
+    private final CatalogChanges changes;
     private final EdgeApi api;
     private volatile boolean draining;
 
@@ -46,7 +47,7 @@ final class Edge implements AutoCloseable {
         proxyLoops = EventLoops.create("proxy", options.threads());
         var proxy = new Proxy(view, options.trusted(), options.waitingRoom(), node.metrics());
         relay = Relay.toBoxes(proxyLoops, options.limits(), identity, proxy);
-        var changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
+        changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
         var meters = new Meters(node.metrics(), "lamplighter_edge_");
@@ -58,6 +59,7 @@ final class Edge implements AutoCloseable {
     InetSocketAddress start(InetSocketAddress address) throws IOException {
         InetSocketAddress bound = relay.listen(address);
         node.context().scheduler().execute(router::start);
+        changes.startUpkeep(router.catalog());
         return bound;
     }
 

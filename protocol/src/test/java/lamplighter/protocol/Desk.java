@@ -12,13 +12,14 @@ import java.util.stream.IntStream;
 import lamplighter.protocol.box.Box;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.CatalogReader;
+import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.operator.Assignment;
 import lamplighter.protocol.operator.Explanation;
 import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.operator.Init;
-import lamplighter.protocol.operator.Listing;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Recovery;
 import lamplighter.protocol.operator.Status;
@@ -67,7 +68,11 @@ public final class Desk {
     }
 
     public List<Row> rows() {
-        return bench.await(Listing.rows(context));
+        return bench.await(new CatalogReader(context).read(PageRef.namePages()))
+                .rows()
+                .filter(Row::isLive)
+                .sorted(Row.BY_KEY)
+                .toList();
     }
 
     public Explanation explain(String hostname) {

@@ -4,7 +4,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.util.List;
 import lamplighter.cli.common.OperatorCommand;
-import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Assignment;
 import lamplighter.protocol.operator.Listing;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -18,12 +18,12 @@ import picocli.CommandLine.Command;
 final class ExportCommand extends OperatorCommand {
     @Override
     protected int run() throws IOException {
-        List<Row> rows = await(Listing::rows);
+        List<Assignment> rows = await(Listing::assignments);
         var csv = new CSVPrinter(
                 new BufferedWriter(out()),
                 CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get());
         csv.printRecord(Layout.HOSTNAME, Layout.APP);
-        for (Row row : rows) {
+        for (Assignment row : rows) {
             csv.printRecord(row.hostname(), row.app());
         }
         csv.flush();

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             RemoveCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            CollectCommand.class,
             ListCommand.class,
             ShowCommand.class
         })

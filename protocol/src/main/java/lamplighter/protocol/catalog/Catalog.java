@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -51,6 +52,28 @@ public final class Catalog {
         return PageRef.namePages()
                 .boxed()
                 .flatMap(number -> rowsIn(number).filter(row -> PageRef.ofName(row.hostname()) == number));
+    }
+
+    /** The rows of hostnames that are between two apps. Needs all name pages. */
+    public List<Row> moving() {
+        var rows = new TreeSet<>(Row.BY_KEY);
+        PageRef.namePages()
+                .mapToObj(this::page)
+                .filter(Objects::nonNull)
+                .flatMap(Page::moving)
+                .forEach(rows::add);
+        head.log().forEach(rows::remove);
+        head.log().stream().filter(Row::isMoving).forEach(rows::add);
+        return rows.stream().filter(row -> !hasLiveRow(row.hostname())).toList();
+    }
+
+    private boolean hasLiveRow(String hostname) {
+        int number = PageRef.ofName(hostname);
+        Page page = page(number);
+        Row stored = page == null ? null : page.live(hostname);
+        return (stored != null && !logged(number).contains(stored))
+                || logged(number).stream()
+                        .anyMatch(row -> row.isLive() && row.hostname().equals(hostname));
     }
 
     public List<Row> ofHostname(String hostname) {

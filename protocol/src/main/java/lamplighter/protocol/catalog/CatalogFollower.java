@@ -27,6 +27,7 @@ public final class CatalogFollower {
 
     private volatile @Nullable LiveRows live;
     private volatile long version = -1;
+    private volatile long hostnames;
     private volatile @Nullable String damage;
 
     private long recovered;
@@ -61,7 +62,7 @@ public final class CatalogFollower {
         });
     }
 
-    /** The live row that serves this name: its own, or else the wildcard's. */
+    /** The live or moving row for this name: its own, or else the wildcard's. */
     public @Nullable Row lookup(String normalisedHost) {
         LiveRows rows = live;
         if (rows == null) {
@@ -91,6 +92,23 @@ public final class CatalogFollower {
         return rows == null ? List.of() : rows;
     }
 
+    /** The rows of hostnames that are between two apps. */
+    public List<Row> moving() {
+        LiveRows rows = live;
+        return rows == null ? List.of() : rows.moving();
+    }
+
+    /** How many rows are live. */
+    public long hostnames() {
+        return hostnames;
+    }
+
+    /** About how many rows are not live. It reads them all. */
+    public long tombstones() {
+        LiveRows rows = live;
+        return rows == null ? 0 : rows.tombstones();
+    }
+
     /** Completes with whether anything changed. */
     private CompletableFuture<Boolean> follow(Catalog newest) {
         CatalogHead head = newest.head();
@@ -100,7 +118,9 @@ public final class CatalogFollower {
                 return CompletableFuture.completedFuture(false);
             }
             if (head.since() <= version && !rows.isOvergrown()) {
-                head.log().stream().filter(row -> row.version() > version).forEach(rows::apply);
+                rows.apply(head.log().stream()
+                        .filter(row -> row.version() > version)
+                        .toList());
                 return CompletableFuture.completedFuture(publish(rows, head));
             }
         }
@@ -111,6 +131,7 @@ public final class CatalogFollower {
     private boolean publish(LiveRows rows, CatalogHead head) {
         live = rows;
         recovered = head.recovered();
+        hostnames = head.hostnames();
         version = head.version();
         damage = null;
         return true;

@@ -1,12 +1,17 @@
 package lamplighter.protocol.catalog;
 
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The live row of every hostname: the name pages as loaded, overlaid with the rows logged since. One thread writes. */
+/**
+ * The live or moving row of every hostname: the name pages as loaded, overlaid with the rows logged since. One thread
+ * writes.
+ */
 final class LiveRows implements Iterable<Row> {
     /** Beyond this many overlaid hostnames, the follower starts again from the current pages. */
     private static final int MAX_OVERLAY = 50_000;
@@ -16,13 +21,21 @@ final class LiveRows implements Iterable<Row> {
 
     LiveRows(Catalog base) {
         this.base = base;
-        base.head().log().forEach(this::apply);
+        apply(base.head().log());
+        base.moving().forEach(this::apply);
     }
 
-    void apply(Row row) {
+    /** Live rows go first, so that a reader finds no gap in a move that has ended. */
+    void apply(List<Row> logged) {
+        logged.stream()
+                .sorted(Comparator.comparingInt(row -> row.isLive() ? 0 : row.isMoving() ? 2 : 1))
+                .forEach(this::apply);
+    }
+
+    private void apply(Row row) {
         Row current = get(row.hostname());
         // Deleting an app rewrites its tombstones, which says nothing about hostnames that other apps now have.
-        if (row.isLive() || (current != null && current.app().equals(row.app()))) {
+        if (row.isLive() || (current == null ? row.isMoving() : current.app().equals(row.app()))) {
             overlay.put(row.hostname(), row);
         }
     }
@@ -31,10 +44,24 @@ final class LiveRows implements Iterable<Row> {
     Row get(String hostname) {
         Row row = overlay.get(hostname);
         if (row != null) {
-            return row.isLive() ? row : null;
+            return row.isLive() || row.isMoving() ? row : null;
         }
         Page page = base.page(PageRef.ofName(hostname));
         return page == null ? null : page.live(hostname);
+    }
+
+    List<Row> moving() {
+        return overlay.values().stream()
+                .filter(Row::isMoving)
+                .sorted(Row.BY_KEY)
+                .toList();
+    }
+
+    /** Roughly: one that the overlay has revived or rewritten counts again. */
+    long tombstones() {
+        return Stream.concat(base.rows(), overlay.values().stream())
+                .filter(row -> !row.isLive())
+                .count();
     }
 
     boolean isOvergrown() {

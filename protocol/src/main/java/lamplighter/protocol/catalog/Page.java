@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -48,6 +49,11 @@ public final class Page {
 
     /** The body of a page that has the rows of an older one, if any, with these in place of those of the same key. */
     static byte[] encode(PageRef ref, @Nullable Page older, Collection<Row> changes) {
+        return encode(ref, older, changes, Set.of());
+    }
+
+    /** @param dropped those of the changes whose key is to have no row at all */
+    static byte[] encode(PageRef ref, @Nullable Page older, Collection<Row> changes, Set<Row> dropped) {
         var text = new StringBuilder(ref.key()).append('\n');
         String old = older == null ? "" : older.text;
         int position = old.indexOf('\n') + 1;
@@ -56,7 +62,10 @@ public final class Page {
             while (position < old.length() && compare(old, position, row) < 0) {
                 position = nextLine(old, position);
             }
-            text.append(old, unchanged, position).append(row.line()).append('\n');
+            text.append(old, unchanged, position);
+            if (!dropped.contains(row)) {
+                text.append(row.line()).append('\n');
+            }
             if (position < old.length() && compare(old, position, row) == 0) {
                 position = nextLine(old, position);
             }
@@ -89,6 +98,12 @@ public final class Page {
 
     public Stream<Row> rows() {
         return starts().mapToObj(start -> rowAt(text, start));
+    }
+
+    /** The rows that name an app to move to, found without parsing the others. */
+    Stream<Row> moving() {
+        return IntStream.iterate(text.indexOf(Row.MOVING_TO), at -> at >= 0, at -> text.indexOf(Row.MOVING_TO, at + 1))
+                .mapToObj(at -> rowAt(text, text.lastIndexOf('\n', at) + 1));
     }
 
     /** The live row of exactly this name. */

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -14,6 +15,8 @@ import java.util.TreeSet;
  * <p>Changed rows are appended to the log. When that is over its bound, the oldest rows leave it, and each page that
  * lacks one of them is <em>folded</em>: written again with all of its logged rows. So a small change costs one write
  * and now and then a page or two, and a large one costs at most one write per page.
+ *
+ * <p>A row is dropped from the log and from all of its pages at once. No log can say that, so followers load afresh.
  */
 public final class Revision {
     /** At 50 changes a second, a follower may fall ten seconds behind before it has to reload pages. */
@@ -24,6 +27,7 @@ public final class Revision {
 
     private final CatalogHead next;
     private final boolean overflowed;
+    private final Set<Row> dropped;
     private final Map<Integer, List<Row>> changedByFoldedPage = new TreeMap<>();
 
     /** The numbers in the head that a change may alter. */
@@ -35,18 +39,22 @@ public final class Revision {
 
     /**
      * @param changed at most one row per key, each of the next version
+     * @param dropped tombstones to forget, of other keys than those
      * @param hurried folds nothing unless it must, to be quick enough to win against other writers
      */
-    public Revision(CatalogHead base, List<Row> changed, Totals totals, String write, boolean hurried) {
+    public Revision(
+            CatalogHead base, List<Row> changed, List<Row> dropped, Totals totals, String write, boolean hurried) {
+        this.dropped = Set.copyOf(dropped);
         long version = base.version() + 1;
         var kept = new TreeSet<>(Row.BY_KEY);
         kept.addAll(base.log());
         changed.forEach(kept::remove);
+        dropped.forEach(kept::remove);
         var log = new ArrayList<Row>();
         base.log().stream().filter(kept::contains).forEach(log::add);
         log.addAll(changed);
 
-        overflowed = log.size() > MAX_LOG;
+        overflowed = log.size() > MAX_LOG || !dropped.isEmpty();
         int excess = Math.max(0, log.size() - USUAL_LOG);
         int leaving = overflowed ? excess : hurried ? 0 : Math.min(excess, 2 * changed.size());
         var pages = new TreeMap<Integer, PageRef>();
@@ -60,6 +68,14 @@ public final class Revision {
                 }
             }
         }
+        for (Row row : dropped) {
+            for (int number : PageRef.of(row)) {
+                pages.put(number, new PageRef(number, version, write));
+                changedByFoldedPage
+                        .computeIfAbsent(number, _ -> new ArrayList<>())
+                        .add(row);
+            }
+        }
         for (Row row : changed) {
             for (int number : PageRef.of(row)) {
                 List<Row> rows = changedByFoldedPage.get(number);
@@ -68,6 +84,7 @@ public final class Revision {
                 }
             }
         }
+        long left = leaving == 0 ? 0 : log.get(leaving - 1).version();
         next = new CatalogHead(
                 version,
                 base.writesWith(write),
@@ -76,9 +93,7 @@ public final class Revision {
                 totals.apps(),
                 totals.hostnames(),
                 List.copyOf(pages.values()),
-                leaving == 0
-                        ? base.since()
-                        : Math.max(base.since(), log.get(leaving - 1).version()),
+                dropped.isEmpty() ? Math.max(base.since(), left) : version,
                 log.subList(leaving, log.size()),
                 0);
     }
@@ -105,6 +120,6 @@ public final class Revision {
         // The first row of a key to be added stays, so the change wins.
         rows.addAll(Objects.requireNonNull(changedByFoldedPage.get(folded.number())));
         rows.addAll(base.logged(folded.number()));
-        return Page.encode(folded, base.page(folded.number()), rows);
+        return Page.encode(folded, base.page(folded.number()), rows, dropped);
     }
 }

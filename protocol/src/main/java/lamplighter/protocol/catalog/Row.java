@@ -3,22 +3,35 @@ package lamplighter.protocol.catalog;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One fact of the catalog: this hostname belongs, or once belonged, to this app. Rows are keyed by hostname and app, and
  * at most one row of a hostname is live. The others stay as tombstones, because rule 10 needs to know where a hostname
- * has been.
+ * has been, until they are collected.
  *
  * @param slot the app's slot, for ever
  * @param floor the hostname is served only at generations above this
  * @param version the catalog version that wrote this row
+ * @param movingTo on a tombstone: the app that gets the hostname once this slot is fenced. It counts only while the
+ *     hostname has no live row.
  */
-public record Row(String hostname, String app, int slot, long floor, Status status, long version) {
+public record Row(
+        String hostname,
+        String app,
+        int slot,
+        long floor,
+        Status status,
+        long version,
+        @Nullable String movingTo) {
     /** The order of rows in a page. Two rows compare equal when they have the same key. */
     public static final Comparator<Row> BY_KEY =
             Comparator.comparing(Row::hostname).thenComparing(Row::app);
 
     private static final String SAME_AS_HOSTNAME = "=";
+
+    /** Follows the status, of which the first release reads one letter: to it, the hostname is merely removed. */
+    static final char MOVING_TO = '>';
 
     public enum Status {
         LIVE,
@@ -28,15 +41,27 @@ public record Row(String hostname, String app, int slot, long floor, Status stat
         DELETED
     }
 
+    public Row(String hostname, String app, int slot, long floor, Status status, long version) {
+        this(hostname, app, slot, floor, status, version, null);
+    }
+
+    public boolean isMoving() {
+        return movingTo != null;
+    }
+
     public boolean isLive() {
         return status == Status.LIVE;
     }
 
     public Row with(Status newStatus, long newVersion) {
-        return new Row(hostname, app, slot, floor, newStatus, newVersion);
+        return new Row(hostname, app, slot, floor, newStatus, newVersion, movingTo);
     }
 
-    /** The stored form: {@code hostname app slot floor status version}. */
+    public Row withMovingTo(@Nullable String heir, long newVersion) {
+        return new Row(hostname, app, slot, floor, status, newVersion, heir);
+    }
+
+    /** The stored form: {@code hostname app slot floor status[>app] version}. */
     @JsonValue
     String line() {
         String storedApp = app.equals(hostname) ? SAME_AS_HOSTNAME : app;
@@ -49,6 +74,7 @@ public record Row(String hostname, String app, int slot, long floor, Status stat
                 + floor
                 + ' '
                 + status.name().charAt(0)
+                + (movingTo == null ? "" : MOVING_TO + movingTo)
                 + ' '
                 + version;
     }
@@ -72,7 +98,8 @@ public record Row(String hostname, String app, int slot, long floor, Status stat
                     case 'D' -> Status.DELETED;
                     default -> throw malformed(line);
                 },
-                Long.parseLong(line, version, line.length(), 10));
+                Long.parseLong(line, version, line.length(), 10),
+                line.charAt(status + 1) == MOVING_TO ? line.substring(status + 2, version - 1) : null);
     }
 
     private static int nextField(String line, int from) {

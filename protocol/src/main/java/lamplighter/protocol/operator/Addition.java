@@ -23,12 +23,15 @@ import org.jspecify.annotations.Nullable;
  * has been is fenced, which yields the last generation that it had; then it goes live above that generation, provided
  * its tombstones are still the ones that were fenced. Each round starts from the stored state, so an addition that was
  * interrupted can simply be repeated.
+ *
+ * <p>The tombstone of a hostname that is taken names the app that it is going to. So edges hold its requests meanwhile,
+ * and anybody can finish the move.
  */
 final class Addition {
     private final Context context;
     private final CatalogWriter writer;
     private final List<Assignment> assignments;
-    private final boolean replace;
+    private final Mode mode;
     private final Progress progress;
     private final Set<String> names = new HashSet<>();
     private final Set<String> moved = new HashSet<>();
@@ -36,14 +39,22 @@ final class Addition {
     /** For each fenced tombstone, the last generation that may have served its hostname. */
     private final Map<Row, Long> fenced = new HashMap<>();
 
+    enum Mode {
+        ADD,
+        /** A hostname may be taken from another app. */
+        REPLACE,
+        /** Only for hostnames that are still moving to the app given. */
+        FINISH
+    }
+
     /** Either the tombstones that must be fenced first, or none and the result. */
     private record Round(List<Row> unfenced, List<String> taken, int added) {}
 
-    Addition(Context context, CatalogWriter writer, List<Assignment> assignments, boolean replace, Progress progress) {
+    Addition(Context context, CatalogWriter writer, List<Assignment> assignments, Mode mode, Progress progress) {
         this.context = context;
         this.writer = writer;
         this.assignments = assignments;
-        this.replace = replace;
+        this.mode = mode;
         this.progress = progress;
         for (Assignment assignment : assignments) {
             names.add(assignment.hostname());
@@ -81,7 +92,7 @@ final class Addition {
         for (Assignment assignment : due) {
             Row live = draft.live(assignment.hostname());
             if (live != null) {
-                draft.mark(live, Row.Status.REMOVED);
+                draft.beginMove(live, assignment.appOrDefault());
                 taken.add(assignment.hostname());
             }
             draft.rowsOf(assignment.hostname()).stream()
@@ -107,9 +118,14 @@ final class Addition {
         for (Assignment assignment : assignments) {
             String hostname = assignment.hostname();
             Row live = draft.live(hostname);
-            boolean anyAppWillDo = assignment.app() == null && !replace;
-            if (live == null || !(anyAppWillDo || live.app().equals(assignment.appOrDefault()))) {
-                String objection = objection(assignment, live, due.putIfAbsent(hostname, assignment), draft);
+            Row moving = draft.moving(hostname);
+            String holder = live != null ? live.app() : moving != null ? moving.movingTo() : null;
+            boolean anyAppWillDo = assignment.app() == null && mode == Mode.ADD;
+            boolean held = holder != null && (anyAppWillDo || holder.equals(assignment.appOrDefault()));
+            if (held && live == null) {
+                due.putIfAbsent(hostname, new Assignment(hostname, holder));
+            } else if (!held && mode != Mode.FINISH) {
+                String objection = objection(assignment, holder, due.putIfAbsent(hostname, assignment), draft);
                 if (objection != null) {
                     problems.add(new OperatorException.Problem(hostname, objection));
                 }
@@ -122,14 +138,14 @@ final class Addition {
     }
 
     private @Nullable String objection(
-            Assignment assignment, @Nullable Row live, @Nullable Assignment twin, Draft draft) {
+            Assignment assignment, @Nullable String holder, @Nullable Assignment twin, Draft draft) {
         String hostname = assignment.hostname();
         String app = assignment.appOrDefault();
         if (twin != null && !twin.appOrDefault().equals(app)) {
             return "%s is given to both %s and %s".formatted(hostname, twin.appOrDefault(), app);
         }
-        if (live != null && !replace) {
-            return "%s belongs to app %s; use --replace to give it to %s".formatted(hostname, live.app(), app);
+        if (holder != null && mode != Mode.REPLACE) {
+            return "%s belongs to app %s; use --replace to give it to %s".formatted(hostname, holder, app);
         }
         if (assignment.app() == null && draft.isDormant(app)) {
             return ("app %s has no hostname, but keeps its state; name it with --app to bring it back,"

@@ -86,7 +86,7 @@ final class CatalogRemains {
             int slot = apps.computeIfAbsent(
                     row.app(), app -> head == null ? slotsOfAppsWithState.getOrDefault(app, row.slot()) : row.slot());
             Row.Status status = row.isLive() && !live.add(row.hostname()) ? Row.Status.REMOVED : row.status();
-            rows.add(new Row(row.hostname(), row.app(), slot, row.floor(), status, newVersion));
+            rows.add(new Row(row.hostname(), row.app(), slot, row.floor(), status, newVersion, row.movingTo()));
         }
         slotsOfAppsWithState.forEach((app, slot) -> {
             if (!apps.containsKey(app)) {

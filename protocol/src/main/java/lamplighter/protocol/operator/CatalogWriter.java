@@ -106,7 +106,7 @@ final class CatalogWriter {
         committing = true;
         List<Job<?>> jobs = waiting;
         waiting = new ArrayList<>();
-        var names = new HashSet<String>();
+        var names = new HashSet<>(Set.of(Horizon.REACHED));
         jobs.forEach(job -> names.addAll(job.names));
         var batch = new Batch(
                 jobs, names, (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
@@ -135,10 +135,13 @@ final class CatalogWriter {
                     var draft = new Draft(base, batch.names());
                     batch.jobs().forEach(job -> job.apply(draft));
                     List<Row> changed = draft.changed();
-                    if (changed.isEmpty() && draft.totals().equals(Revision.Totals.of(base.head()))) {
+                    if (changed.isEmpty()
+                            && draft.dropped().isEmpty()
+                            && draft.totals().equals(Revision.Totals.of(base.head()))) {
                         return Futures.done();
                     }
-                    var revision = new Revision(base.head(), changed, draft.totals(), outer.uniqueId(), losses > 0);
+                    var revision = new Revision(
+                            base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
                     // A small change overflows the log only after rivals have filled it.
                     boolean hasRivals =
                             losses > 0 || changed.size() < base.head().log().size();

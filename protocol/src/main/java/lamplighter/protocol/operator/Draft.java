@@ -20,6 +20,7 @@ final class Draft {
     private final long version;
     private final Map<String, List<Row>> byHostname = new LinkedHashMap<>();
     private final Map<String, App> apps = new HashMap<>();
+    private final List<Row> dropped = new ArrayList<>();
     private int slotLimit;
     private long appCount;
     private long liveCount;
@@ -61,6 +62,14 @@ final class Draft {
         return rowsOf(hostname).stream().filter(Row::isLive).findAny().orElse(null);
     }
 
+    /** The tombstone that says where the hostname is going, or null if it is not between two apps. */
+    @Nullable
+    Row moving(String hostname) {
+        return live(hostname) != null
+                ? null
+                : rowsOf(hostname).stream().filter(Row::isMoving).findAny().orElse(null);
+    }
+
     List<Row> rowsOfApp(String app) {
         return rows().filter(row -> row.app().equals(app)).toList();
     }
@@ -74,7 +83,47 @@ final class Draft {
     void add(String hostname, String appName, long floor) {
         App app = apps.get(appName);
         int slot = app != null ? app.slot : (int) (appCount++ % slotLimit);
-        put(new Row(hostname, appName, slot, floor, Row.Status.LIVE, version));
+        Horizon horizon = Horizon.in(rowsOf(Horizon.REACHED));
+        long forgotten = horizon == null || slot < horizon.slots() ? 0 : horizon.generation();
+        endMove(hostname);
+        put(new Row(hostname, appName, slot, Math.max(floor, forgotten), Row.Status.LIVE, version));
+    }
+
+    void beginMove(Row live, String toApp) {
+        endMove(live.hostname());
+        put(live.with(Row.Status.REMOVED, version).withMovingTo(toApp, version));
+    }
+
+    void endMove(String hostname) {
+        rowsOf(hostname).stream().filter(Row::isMoving).forEach(row -> put(row.withMovingTo(null, version)));
+    }
+
+    /** Gives one of the two names of {@link Horizon} that value. */
+    Horizon setHorizon(String name, long generation, int slots) {
+        var horizon = new Horizon(generation, slots, version);
+        Row row = horizon.asRow(name);
+        rowsOf(name).stream().filter(other -> !other.app().equals(row.app())).forEach(this::drop);
+        put(row);
+        return horizon;
+    }
+
+    /** Forgets the tombstone, unless it has changed or is gone. */
+    boolean drop(Row tombstone) {
+        var rows = new ArrayList<>(rowsOf(tombstone.hostname()));
+        if (!rows.remove(tombstone)) {
+            return false;
+        }
+        count(tombstone, -1);
+        byHostname.put(tombstone.hostname(), List.copyOf(rows));
+        return dropped.add(tombstone);
+    }
+
+    /** A key that a later edit of the batch has written again is changed, and not dropped. */
+    List<Row> dropped() {
+        return dropped.stream()
+                .filter(row -> rowsOf(row.hostname()).stream()
+                        .noneMatch(other -> other.app().equals(row.app())))
+                .toList();
     }
 
     /** Returns the row as it now stands. */

@@ -36,11 +36,13 @@ public record Explanation(List<Row> rows, @Nullable Binding binding, Standing st
                 context,
                 session -> read(session, names).thenCompose(catalog -> {
                     Row row = names.stream()
-                            .flatMap(name -> catalog.ofHostname(name).stream())
-                            .filter(Row::isLive)
+                            .flatMap(name ->
+                                    catalog.ofHostname(name).stream().sorted(Comparator.comparing(Row::isMoving)))
+                            .filter(known -> known.isLive() || known.isMoving())
                             .findFirst()
                             .orElseThrow(() -> notFound(hostname, catalog.ofHostname(hostname)));
-                    return explain(session, List.of(row));
+                    return explain(session, List.of(row))
+                            .thenApply(found -> row.isMoving() ? found.moving(row) : found);
                 }));
     }
 
@@ -55,6 +57,11 @@ public record Explanation(List<Row> rows, @Nullable Binding binding, Standing st
                     }
                     return explain(session, rows);
                 }));
+    }
+
+    private Explanation moving(Row row) {
+        String why = "it is being given to app " + row.movingTo() + "; if that lasts, repeat the command";
+        return new Explanation(rows, binding, Standing.dark(why, null), now);
     }
 
     /** How much state the app has committed, or nothing if it has none or that is about to be purged. */

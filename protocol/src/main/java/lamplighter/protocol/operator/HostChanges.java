@@ -17,6 +17,9 @@ public final class HostChanges {
     /** @param moved taken from another app */
     public record Added(int added, int moved, int unchanged) {}
 
+    /** @param kept tombstones that are still needed, or that came too late */
+    public record Collected(long forgotten, long kept) {}
+
     public HostChanges(Context context) {
         this.context = context;
         this.writer = new CatalogWriter(context);
@@ -29,17 +32,38 @@ public final class HostChanges {
      * @param replace whether a hostname may be taken from another app
      */
     public CompletableFuture<Added> add(List<Assignment> assignments, boolean replace, Progress progress) {
-        return new Addition(context, writer, assignments, replace, progress).run();
+        return new Addition(context, writer, assignments, mode(replace), progress).run();
     }
 
     /** What {@link #add} would do, with no write. */
     public CompletableFuture<Added> preview(List<Assignment> assignments, boolean replace) {
-        return new Addition(context, writer, assignments, replace, Progress.NONE).preview();
+        return new Addition(context, writer, assignments, mode(replace), Progress.NONE).preview();
+    }
+
+    private static Addition.Mode mode(boolean replace) {
+        return replace ? Addition.Mode.REPLACE : Addition.Mode.ADD;
+    }
+
+    /** Finishes the moves that these tombstones name, unless they have ended. */
+    CompletableFuture<Added> finishMoves(List<Row> moving) {
+        List<Assignment> moves = moving.stream()
+                .map(row -> new Assignment(row.hostname(), row.movingTo()))
+                .toList();
+        return new Addition(context, writer, moves, Addition.Mode.FINISH, Progress.NONE).run();
+    }
+
+    /**
+     * Forgets removed hostnames, which hands over every slot once.
+     *
+     * @param least does nothing unless that many can be forgotten, or an earlier collection is unfinished
+     */
+    public CompletableFuture<Collected> collect(long least, Progress progress) {
+        return Session.once(context, session -> new Collector(session, writer, progress).run(least));
     }
 
     /**
      * Takes the hostnames from their apps, which keep their state, and completes with how many were live. A name that
-     * the catalog has never held is most likely misspelt, and refuses them all with {@code NOT_FOUND}.
+     * the catalog does not know is most likely misspelt, and refuses them all with {@code NOT_FOUND}.
      */
     public CompletableFuture<Integer> remove(List<String> hostnames, Progress progress) {
         return writer.edit(hostnames, progress, draft -> {
@@ -56,7 +80,10 @@ public final class HostChanges {
                 if (live != null) {
                     draft.mark(live, Row.Status.REMOVED);
                     removed++;
+                } else if (draft.moving(hostname) != null) {
+                    removed++;
                 }
+                draft.endMove(hostname);
             }
             return removed;
         });

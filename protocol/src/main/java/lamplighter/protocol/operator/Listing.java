@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 
@@ -27,16 +29,23 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
                                                 survey.boxes())))));
     }
 
-    /** The live rows alone, in alphabetical order, all from one version of the catalog. */
-    public static CompletableFuture<List<Row>> rows(Context context) {
-        return Session.once(context, Listing::liveRows);
+    /** The app of every hostname, in alphabetical order. One that is moving has the app that it is going to. */
+    public static CompletableFuture<List<Assignment>> assignments(Context context) {
+        return Session.once(context, Listing::catalog)
+                .thenApply(read -> Stream.concat(read.rows().filter(Row::isLive), read.moving().stream())
+                        .sorted(Row.BY_KEY)
+                        .map(row -> new Assignment(row.hostname(), row.isLive() ? row.app() : row.movingTo()))
+                        .toList());
     }
 
     private static CompletableFuture<List<Row>> liveRows(Session session) {
-        var catalog = session.catalogs().read(PageRef.namePages());
-        return session.rosterEvenIfHalted()
-                .thenCompose(_ -> catalog)
+        return catalog(session)
                 .thenApply(read ->
                         read.rows().filter(Row::isLive).sorted(Row.BY_KEY).toList());
+    }
+
+    private static CompletableFuture<Catalog> catalog(Session session) {
+        var catalog = session.catalogs().read(PageRef.namePages());
+        return session.rosterEvenIfHalted().thenCompose(_ -> catalog);
     }
 }

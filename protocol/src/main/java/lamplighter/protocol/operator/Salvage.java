@@ -120,7 +120,7 @@ final class Salvage {
                 floor - 1,
                 List.of(),
                 0);
-        var revision = new Revision(empty, rows, totals, context.uniqueId(), false);
+        var revision = new Revision(empty, rows, List.of(), totals, context.uniqueId(), false);
         var commit = new Commit(session, progress);
         return commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision)
                 .thenCompose(_ -> commit.writeHead(remains.tag(), revision.head()))

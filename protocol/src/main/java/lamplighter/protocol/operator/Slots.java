@@ -101,9 +101,36 @@ final class Slots {
         });
     }
 
-    /** Tells the owners of these slots to read their bindings. */
+    /** Gives these slots one order, and waits as {@link #awaitOwners} does. Completes with whether any had an owner. */
+    CompletableFuture<Boolean> order(List<Integer> slots, Binding.Order order) {
+        var orders = new TreeMap<Integer, Binding.Order>();
+        slots.forEach(slot -> orders.put(slot, order));
+        return place(orders).thenCompose(bindings -> {
+            bindings.forEach((slot, binding) -> {
+                if (isCarriedOut(order, binding)) {
+                    orders.remove(slot);
+                }
+            });
+            boolean owned = orders.keySet().stream()
+                    .anyMatch(slot -> requireNonNull(bindings.get(slot)).owner() != null);
+            return awaitOwners(orders).thenApply(_ -> owned);
+        });
+    }
+
+    /** Tells the owners of these slots to read their bindings. One that is not open has none. */
     CompletableFuture<Void> touch(Collection<Integer> slots) {
-        int[] numbers = slots.stream().mapToInt(Integer::intValue).toArray();
+        return slots.stream().allMatch(this::isOpen)
+                ? touchOpen(slots)
+                : session.roster().thenCompose(_ -> touchOpen(slots));
+    }
+
+    private boolean isOpen(int slot) {
+        return slot < session.rosters().roster().slots();
+    }
+
+    private CompletableFuture<Void> touchOpen(Collection<Integer> slots) {
+        int[] numbers =
+                slots.stream().filter(this::isOpen).mapToInt(Integer::intValue).toArray();
         return session.amendRoster(_ -> numbers.length == 0 ? Optional.empty() : Optional.of(Change.touching(numbers)));
     }
 
@@ -140,7 +167,8 @@ final class Slots {
                 }));
     }
 
-    private CompletableFuture<Pursuit.Outcome> create(int slot) {
+    /** Leaves an object that exists as it is. Only for a slot that the roster last read has not opened. */
+    CompletableFuture<Pursuit.Outcome> create(int slot) {
         Context context = session.context();
         Binding blank =
                 Binding.blank(slot, context.uniqueId(), session.rosters().storeNow());

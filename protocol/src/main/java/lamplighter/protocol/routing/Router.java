@@ -113,6 +113,8 @@ public final class Router {
         Row row = catalog.lookup(hostname);
         if (row == null) {
             return new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
+        } else if (!row.isLive()) {
+            return new Decision.Hold(Refusal.MOVING); // It is between two apps (rule 10).
         }
         Routes.Route route = routes.get(row.slot());
         Decision obstacle = obstacle(row.slot(), route);

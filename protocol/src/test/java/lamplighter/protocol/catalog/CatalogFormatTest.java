@@ -71,6 +71,14 @@ class CatalogFormatTest {
     }
 
     @Test
+    void aMovingRow() {
+        var row = new Row("shop.example", "old", 3, 0, Row.Status.REMOVED, 12, "new");
+
+        assertThat(row.line()).isEqualTo("shop.example old 3 0 R>new 12");
+        assertThat(Row.parse(row.line())).isEqualTo(row);
+    }
+
+    @Test
     void anotherPagesBodyIsDamage() {
         assertThatThrownBy(() -> Page.decode(new PageRef(8, 12, "00ff"), Page.encode(REF, null, ROWS)))
                 .isInstanceOf(CatalogDamage.class);

@@ -22,6 +22,8 @@ public enum OperatorAct implements Fault {
     REMAP,
     /** And often the app is made again. */
     DELETE_APP,
+    /** A hostname loses its app, its tombstones are collected, and it comes back in another slot. */
+    COLLECT,
     /** On a bucket that has no damage. */
     NEEDLESS_RECOVER;
 
@@ -61,6 +63,16 @@ public enum OperatorAct implements Fault {
                 String app = contested(storm);
                 meddle(storm, operator.deleteApp(app));
                 storm.during(dice.seconds(0.1, 60), () -> assign(storm, app, dice.nextBoolean() ? app : null));
+            }
+            case COLLECT -> {
+                String hostname = contested(storm);
+                Command removal =
+                        dice.nextBoolean() ? operator.deleteApp(hostname) : operator.remove(List.of(hostname));
+                removal.then(_ -> storm.during(dice.seconds(0.1, 5), () -> meddle(storm, operator.collect())));
+                storm.during(
+                        dice.seconds(3, 60),
+                        () -> assign(
+                                storm, hostname, dice.nextBoolean() ? contested(storm) : "new-" + dice.nextInt(1000)));
             }
             case NEEDLESS_RECOVER -> operator.recover(command -> meddle(storm, command));
         }

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import lamplighter.protocol.Context;
 import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.operator.Caretaker;
+import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.Router;
@@ -85,8 +88,10 @@ public final class EdgeMachine extends Machine {
         Links links = (member, listener) -> new Connection(
                         this, profile.key(), yard.agentWithKey(member.profile().key()), listener)
                 .edgeSide();
-        var started = new Router(contextOf(process), profile, links, this::closeConnectionsTo);
+        Context context = contextOf(process);
+        var started = new Router(context, profile, links, this::closeConnectionsTo);
         process.execute(started::start);
+        process.execute(new Caretaker(context, started.catalog(), new HostChanges(context))::start);
         return started;
     }
 

@@ -42,6 +42,10 @@ public final class Operator {
         return changeHosts("hosts remove " + hostnames, hosts -> hosts.remove(hostnames, Progress.NONE));
     }
 
+    public Command collect() {
+        return changeHosts("hosts collect", hosts -> hosts.collect(1, Progress.NONE));
+    }
+
     public Command deleteApp(String app) {
         yard.observer().deleting(app);
         return changeHosts("apps delete " + app, hosts -> hosts.deleteApp(app));
