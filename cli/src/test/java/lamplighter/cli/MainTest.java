@@ -27,6 +27,8 @@ class MainTest {
         "drain a/b, is no box name",
         "evict a --timeout soon, is not a duration",
         "init --slots 0, must be a whole number",
+        "init --slots 65537, 65536",
+        "cluster set slots=65537, 65536",
         "cluster set lease=0s, from 2s to 20s",
         "cluster set lease=21s, from 2s to 20s",
         "cluster set lease, is not KEY=VALUE",

@@ -7,8 +7,8 @@ import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import lamplighter.cli.common.Converters;
 import lamplighter.node.Durations;
-import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.link.Wire;
 
 /** The arguments of {@code cluster set}, all checked before any is applied. */
 final class SettingsEdit {
@@ -50,7 +50,7 @@ final class SettingsEdit {
                 steps.add(settings -> settings.withBudget(Converters.wholeNumber(key, value, 100, 1_000_000)));
             case "rebalance" -> steps.add(settings -> settings.withRebalance(isOn(key, value)));
             case "witness" -> steps.add(settings -> settings.withWitness(isOn(key, value)));
-            case "slots" -> slots = OptionalInt.of(Converters.wholeNumber(key, value, 1, CatalogHead.MAX_SLOTS));
+            case "slots" -> slots = OptionalInt.of(Converters.wholeNumber(key, value, 1, Wire.MOST_SLOTS));
             default ->
                 throw new IllegalArgumentException(
                         "there is no setting '" + key + "': the keys are lease, budget, rebalance, witness and slots");

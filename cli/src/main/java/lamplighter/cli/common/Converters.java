@@ -2,9 +2,9 @@ package lamplighter.cli.common;
 
 import lamplighter.node.Parsing;
 import lamplighter.protocol.catalog.AppName;
-import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.link.Wire;
 
 /** Checks names and numbers while the arguments are parsed, so that a bad one is wrong usage and changes nothing. */
 public final class Converters {
@@ -30,7 +30,7 @@ public final class Converters {
 
     public static final class Slots extends Parsing<Integer> {
         public Slots() {
-            super(text -> wholeNumber("slots", text, 1, CatalogHead.MAX_SLOTS));
+            super(text -> wholeNumber("slots", text, 1, Wire.MOST_SLOTS));
         }
     }
 

@@ -5,8 +5,9 @@ import lamplighter.protocol.Json;
 
 /** Link messages as bytes. A message that this release does not know is skipped. */
 public final class Wire {
-    /** Enough for the first word of a box that holds every slot. */
     public static final int MAX_MESSAGE_BYTES = 8 << 20;
+    /** The highest slot limit that may be set. One box may come to hold every slot, and its word must fit a message. */
+    public static final int MOST_SLOTS = 65_536;
 
     private Wire() {}
 
