@@ -61,6 +61,8 @@ class FormatTest {
                         "snapshot":{"epoch":4,"id":"s"},"steps":[{"at":1800000000000,"change":{"left":[%s],\
                         "joined":[%s],"states":{"2":"DRAINING"},"heirs":[0,7],"slots":2,"touched":[1],\
                         "drained":{"b2":true},"settings":%s,"halt":"why","floor":4}}]}""".formatted(DEPARTURE, MEMBER, SETTINGS)),
+                new Golden(RosterHead.Step.class, """
+                        {"at":1800000000000,"change":{"slots":2,"blanks":{"from":1,"write":"w","at":1800000000000}}}"""),
                 new Golden(EdgeDirectory.Listing.class, """
                         {"write":"w","edges":[{"name":"e1","pool":"dc","key":"k"}]}"""),
                 new Golden(ToBox.class, """

@@ -68,7 +68,8 @@ final class FakeFleet implements Fleet {
                 SlotTable.of(new long[slots]),
                 SlotTable.EMPTY,
                 new TreeSet<>(),
-                List.copyOf(departures));
+                List.copyOf(departures),
+                null);
     }
 
     @Override

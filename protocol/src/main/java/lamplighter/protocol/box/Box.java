@@ -197,6 +197,8 @@ public final class Box {
             return mayHurry ? Spans.min(eagerPoll, HURRIED_POLL) : Timings.LONGEST_POLL;
         } else if (drained != null) {
             return Spans.min(eagerPoll, usual);
+        } else if (mayHurry && follower.roster().isUnplaced()) {
+            usual = follower.roster().timings().firstPoll();
         }
         return mayHurry && !context.elapsed(lastOutage, AFTER_OUTAGE) ? Spans.min(usual, HURRIED_POLL) : usual;
     }

@@ -30,6 +30,7 @@ public record Timings(Settings settings, int boxes) {
     private static final double BEATS_PER_LEASE = 4.5;
     private static final double BUDGET_SHARE_OF_BEATS = 0.36;
     private static final double BUDGET_SHARE_OF_POLLS = 0.03;
+    private static final double BUDGET_SHARE_OF_FIRST_POLLS = 0.1;
     private static final double USABLE_BUDGET = 0.88;
 
     static {
@@ -74,7 +75,16 @@ public record Timings(Settings settings, int boxes) {
 
     /** How often a box reads the roster unprompted. */
     public Duration rosterPoll() {
-        Duration affordable = Spans.ofSeconds(boxes / (BUDGET_SHARE_OF_POLLS * settings.budget()));
+        return pollWithin(BUDGET_SHARE_OF_POLLS);
+    }
+
+    /** The same, until slots are first placed. Edges may not be there yet to hint, and no app is committing. */
+    public Duration firstPoll() {
+        return pollWithin(BUDGET_SHARE_OF_FIRST_POLLS);
+    }
+
+    private Duration pollWithin(double shareOfBudget) {
+        Duration affordable = Spans.ofSeconds(boxes / (shareOfBudget * settings.budget()));
         return Spans.min(LONGEST_POLL, Spans.max(Duration.ofSeconds(1), affordable));
     }
 

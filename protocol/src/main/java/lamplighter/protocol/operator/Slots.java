@@ -13,14 +13,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Blanks;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.StoreTime;
 
 /** What operators do to slots: open them, read them, and leave orders for their owners. Never take one (rule 9). */
 final class Slots {
@@ -45,9 +47,18 @@ final class Slots {
         List<Integer> unopened = IntStream.range(session.rosters().roster().slots(), count)
                 .boxed()
                 .toList();
-        return session.pacedEagerly(unopened, "Creating slots", progress, this::create)
-                .thenCompose(_ -> session.amendRoster(
-                        roster -> roster.slots() < count ? Optional.of(Change.opening(count)) : Optional.empty()));
+        String write = session.context().uniqueId();
+        StoreTime at = session.rosters().storeNow();
+        boolean[] foreseeable = {true};
+        return session.pacedEagerly(
+                        unopened,
+                        "Creating slots",
+                        progress,
+                        slot -> create(Binding.blank(slot, write, at)).thenAccept(usual -> foreseeable[0] &= usual))
+                .thenCompose(_ -> session.amendRoster(roster -> roster.slots() < count
+                        ? Optional.of(
+                                Change.opening(count, foreseeable[0] ? new Blanks(roster.slots(), write, at) : null))
+                        : Optional.empty()));
     }
 
     /** Empty if the object is missing or corrupt. */
@@ -168,11 +179,17 @@ final class Slots {
     }
 
     /** Leaves an object that exists as it is. Only for a slot that the roster last read has not opened. */
-    CompletableFuture<Pursuit.Outcome> create(int slot) {
-        Context context = session.context();
-        Binding blank =
-                Binding.blank(slot, context.uniqueId(), session.rosters().storeNow());
-        return Futures.write(context, blank.replacing(null));
+    CompletableFuture<Boolean> create(int slot) {
+        return create(Binding.blank(
+                slot, session.context().uniqueId(), session.rosters().storeNow()));
+    }
+
+    /** Whether the object is now that one, under the usual tag for its body. */
+    private CompletableFuture<Boolean> create(Binding blank) {
+        Write write = blank.replacing(null);
+        return Futures.write(session.context(), write)
+                .thenApply(outcome ->
+                        outcome instanceof Pursuit.Landed landed && landed.tag().equals(ETag.usualFor(write.body())));
     }
 
     /** The result has, for each slot, a binding that holds the order or has carried it out. */

@@ -4,14 +4,17 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.roster.Blanks;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  *    +--- blocked <--------------------------------------------+
  * </pre>
  *
- * A write is pursued until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
+ * The first heir of a new slot may skip the read, given the roster's {@link Blanks}.
+ *
+ * <p>A write is pursued until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
  */
 final class Claim {
     private static final Duration FIRST_WAIT = Duration.ofMillis(300);
@@ -40,13 +45,16 @@ final class Claim {
     private boolean wantedMeanwhile;
     private long claimed = -1;
 
-    /** @param over is given the holding, or null if the claim was given up */
-    Claim(Estate estate, int slot, Consumer<@Nullable Holding> over) {
+    /**
+     * @param blanks if given, the first write is made over the blank object, unread
+     * @param over is given the holding, or null if the claim was given up
+     */
+    Claim(Estate estate, int slot, @Nullable Blanks blanks, Consumer<@Nullable Holding> over) {
         this.estate = estate;
         this.context = estate.context();
         this.slot = slot;
         this.over = over;
-        estate.turns().add(slot, this::read);
+        estate.turns().add(slot, blanks == null ? this::read : done -> claimUnread(blanks, done));
     }
 
     boolean isCallingFor(Duration span) {
@@ -82,6 +90,13 @@ final class Claim {
         estate.turns().add(slot, this::read);
     }
 
+    private void claimUnread(Blanks blanks, Runnable done) {
+        callingSince = context.now();
+        Binding blank = Binding.blank(slot, blanks.write(), blanks.at());
+        ETag tag = ETag.usualFor(blank.replacing(null).body());
+        write(blank, tag, estate.follower().storeNow(), estate.roster().epoch(), done);
+    }
+
     private void read(Runnable done) {
         retry.cancel();
         callingSince = context.now();
@@ -102,18 +117,18 @@ final class Claim {
         } else if (owner == null
                 || owner.equals(estate.self())
                 || estate.roster().hasLeft(owner)) {
-            write(binding, found, epoch, done);
+            write(binding, found.tag(), found.now(), epoch, done);
         } else {
             block(owner);
             done.run();
         }
     }
 
-    private void write(Binding current, GetResult.Found found, long epoch, Runnable done) {
-        Binding next = current.claimedBy(
-                estate.self(), estate.roster().floor(), context.uniqueId(), cause(current), found.now());
+    private void write(Binding current, ETag tag, StoreTime now, long epoch, Runnable done) {
+        Binding next =
+                current.claimedBy(estate.self(), estate.roster().floor(), context.uniqueId(), cause(current), now);
         claimed = next.generation();
-        Pursuit.start(context, next.replacing(found.tag()), outcome -> {
+        Pursuit.start(context, next.replacing(tag), outcome -> {
             switch (outcome) {
                 case Pursuit.Landed landed -> {
                     estate.reads().wrote(next);

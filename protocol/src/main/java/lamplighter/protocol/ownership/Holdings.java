@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Blanks;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
@@ -78,9 +79,9 @@ public final class Holdings {
         return held.isEmpty() && claims.isEmpty();
     }
 
-    /** Whether nothing is being claimed. */
+    /** Whether nothing is being claimed here, and the rest of the fleet is about done too. */
     public boolean isSettled() {
-        return claims.isEmpty();
+        return claims.isEmpty() && !turns.isFleetBusy();
     }
 
     /** Whether the bucket has long been giving no answer about a slot. */
@@ -102,11 +103,11 @@ public final class Holdings {
     public void reconcile() {
         Roster roster = follower.roster();
         List<Roster.Move> moves = roster.movesSince(reconciled);
-        turns.rosterMoved(reconciled, roster, moves, self.number());
+        turns.rosterMoved(roster, moves, self.number());
         reconciled = roster;
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);
-        moves.forEach(move -> claimIfDue(move.slot()));
+        moves.forEach(move -> claimIfDue(move.slot(), roster.blankOf(move)));
     }
 
     /** The lease runs again. */
@@ -154,9 +155,9 @@ public final class Holdings {
                 : "it was " + member.state().text();
     }
 
-    private void claimIfDue(int slot) {
+    private void claimIfDue(int slot, @Nullable Blanks blanks) {
         if (estate.shouldHold(slot) && !held.containsKey(slot) && !claims.containsKey(slot) && !reads.isDamaged(slot)) {
-            claims.put(slot, new Claim(estate, slot, holding -> {
+            claims.put(slot, new Claim(estate, slot, blanks, holding -> {
                 claims.remove(slot);
                 if (holding != null) {
                     held.put(slot, holding);
@@ -221,7 +222,7 @@ public final class Holdings {
         @Override
         public void over(Holding holding) {
             held.remove(holding.slot());
-            claimIfDue(holding.slot());
+            claimIfDue(holding.slot(), null);
             host.changed(holding.slot());
         }
     }

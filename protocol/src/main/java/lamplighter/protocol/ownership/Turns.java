@@ -26,6 +26,8 @@ final class Turns {
     /** After a stall, no more than this much of the missed schedule is made up in one burst. */
     private static final Duration CATCH_UP = Duration.ofMillis(50);
 
+    private static final Duration MOMENT = Duration.ofSeconds(1);
+
     private final Context context;
     private final BooleanSupplier mayRun;
     private final LinkedHashMap<Integer, Consumer<Runnable>> waiting = new LinkedHashMap<>();
@@ -42,25 +44,27 @@ final class Turns {
     }
 
     /** @param self this member's number */
-    void rosterMoved(Roster before, Roster after, List<Roster.Move> moved, int self) {
+    void rosterMoved(Roster after, List<Roster.Move> moved, int self) {
         int moves = moved.size();
-        int releases = 0;
+        int requests = 0;
         int gained = 0;
         for (Roster.Move move : moved) {
             gained += move.to() == self ? 1 : 0;
-            releases += after.member(move.from()) == null ? 0 : 1;
+            requests += after.blankOf(move) == null ? REQUESTS_PER_CLAIM : 1;
+            requests += after.member(move.from()) == null ? 0 : 1; // The release.
         }
-        // Each heir reads the roster, and beats early once it has claimed. Each death took a read and a seal.
-        int overhead = 2 * Math.min(moves, after.members().size())
-                + 2 * Math.max(0, before.members().size() - after.members().size());
+        requests += Math.min(moves, after.members().size()); // Each heir reads the roster.
         spareRate = after.timings().spareRate();
         if (gained > 0) {
             int share = Math.max(LEAST_UNDER_WAY, (int) ((long) FLEETS_MOST_UNDER_WAY * gained / moves));
             mostUnderWay = waiting.isEmpty() ? share : Math.max(mostUnderWay, share);
         }
-        fleetDone = fleetDone
-                .orLater(context.now())
-                .plus(Spans.ofSeconds((REQUESTS_PER_CLAIM * moves + releases + overhead) / spareRate));
+        fleetDone = fleetDone.orLater(context.now()).plus(Spans.ofSeconds(requests / spareRate));
+    }
+
+    /** Whether the fleet has more than a moment's claims still to make. */
+    boolean isFleetBusy() {
+        return context.now().plus(MOMENT).isBefore(fleetDone);
     }
 
     /** @param work is handed a callback for when its requests are over */

@@ -14,8 +14,10 @@ import lamplighter.protocol.roster.Roster;
 
 /** Moves slots from the fullest boxes to the emptiest, sleeping ones first, so that a new box fills by its weight. */
 public final class Levelling {
-    /** How far from its share a box may be, beyond one slot, before anything is moved for it. */
-    private static final double TOLERANCE = 0.1;
+    /** How far over its share a box may be, beyond one slot, before anything is moved for it. */
+    private static final double MOST_OVER = 0.1;
+    /** How far under. A box whose beat was late when a third of the fleet died got no orphans, and does no harm. */
+    private static final double MOST_UNDER = 0.34;
 
     public record Transfer(Member from, Member to) {}
 
@@ -25,7 +27,9 @@ public final class Levelling {
         var loads = new Loads(roster, fitness.fit(), 0);
         return IntStream.range(0, loads.held.length).anyMatch(box -> {
             boolean starved = loads.held[box] == 0 && loads.share[box] >= 1;
-            return starved || Math.abs(loads.surplus(box)) >= 1 + TOLERANCE * loads.share[box];
+            return starved
+                    || loads.surplus(box) >= 1 + MOST_OVER * loads.share[box]
+                    || -loads.surplus(box) >= 1 + MOST_UNDER * loads.share[box];
         });
     }
 

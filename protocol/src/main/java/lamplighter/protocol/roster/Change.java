@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param drained box names, and whether each is drained from now on
  * @param halt why nothing may be served until {@code recover}
  * @param floor if present, the roster starts afresh, and every generation claimed from now on exceeds this
+ * @param blanks of the slots that this change opens
  */
 public record Change(
         @Nullable List<Departure> left,
@@ -29,42 +30,44 @@ public record Change(
         @Nullable SortedMap<String, Boolean> drained,
         @Nullable Settings settings,
         @Nullable String halt,
-        @Nullable Long floor) {
+        @Nullable Long floor,
+        @Nullable Blanks blanks) {
 
     public static Change ofMembers(List<Departure> left, List<Member> joined, SortedMap<Integer, BoxState> states) {
-        return new Change(left, joined, states, null, null, null, null, null, null, null);
+        return new Change(left, joined, states, null, null, null, null, null, null, null, null);
     }
 
     /** Slots 0 to {@code count - 1} are in use. Their objects must exist already. The count never falls. */
-    public static Change opening(int count) {
-        return new Change(null, null, null, null, count, null, null, null, null, null);
+    public static Change opening(int count, @Nullable Blanks blanks) {
+        return new Change(null, null, null, null, count, null, null, null, null, null, blanks);
     }
 
     public static Change touching(int... slots) {
-        return new Change(null, null, null, null, null, slots, null, null, null, null);
+        return new Change(null, null, null, null, null, slots, null, null, null, null, null);
     }
 
     public static Change draining(String box, boolean drained) {
-        return new Change(null, null, null, null, null, null, new TreeMap<>(Map.of(box, drained)), null, null, null);
+        return new Change(
+                null, null, null, null, null, null, new TreeMap<>(Map.of(box, drained)), null, null, null, null);
     }
 
     public static Change setting(Settings settings) {
-        return new Change(null, null, null, null, null, null, null, settings, null, null);
+        return new Change(null, null, null, null, null, null, null, settings, null, null, null);
     }
 
     public static Change halting(String reason) {
-        return new Change(null, null, null, null, null, null, null, null, reason, null);
+        return new Change(null, null, null, null, null, null, null, null, reason, null, null);
     }
 
     /** A roster with no members: the first, or the one after a recovery. See {@link RosterHead#fresh}. */
     public static Change restarting(long floor, Settings settings, int slots, Set<String> drained) {
         var names = new TreeMap<String, Boolean>();
         drained.forEach(box -> names.put(box, true));
-        return new Change(null, null, null, null, slots, null, names, settings, null, floor);
+        return new Change(null, null, null, null, slots, null, names, settings, null, floor, null);
     }
 
     public Change withHeirs(int[] pairs) {
-        return new Change(left, joined, states, pairs, slots, touched, drained, settings, halt, floor);
+        return new Change(left, joined, states, pairs, slots, touched, drained, settings, halt, floor, blanks);
     }
 
     /** A warden's change in one line. */

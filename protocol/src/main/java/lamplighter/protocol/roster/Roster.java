@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param heirs for each open slot, the number of its heir; one that is no member's means none
  * @param touched for each slot that an operator has amended, the last epoch to say so
  * @param departures the most recent, oldest first
+ * @param blanks null once one of those slots has had a second heir, or been amended
  */
 public record Roster(
         long epoch,
@@ -36,14 +37,25 @@ public record Roster(
         SlotTable touched,
 
         SortedSet<String> drained,
-        List<Departure> departures) {
+        List<Departure> departures,
+        @Nullable Blanks blanks) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
 
     /** What a node knows before its first read. */
     public static final Roster EMPTY = new Roster(
-            0, 0, Settings.DEFAULT, null, 0, List.of(), SlotTable.EMPTY, SlotTable.EMPTY, new TreeSet<>(), List.of());
+            0,
+            0,
+            Settings.DEFAULT,
+            null,
+            0,
+            List.of(),
+            SlotTable.EMPTY,
+            SlotTable.EMPTY,
+            new TreeSet<>(),
+            List.of(),
+            null);
 
     static final int DEPARTURES_KEPT = 256;
 
@@ -110,12 +122,22 @@ public record Roster(
         return (int) heirs.get(slot);
     }
 
+    /** Whether the fleet is still waiting for its first heirs. */
+    public boolean isUnplaced() {
+        return heirNumber(0) == 0;
+    }
+
     /** The slots that have another heir than in the earlier roster, in order. After {@code recover}, that is all. */
     public List<Move> movesSince(Roster earlier) {
         Roster base = earlier.floor == floor ? earlier : EMPTY;
         return heirs.differences(base.heirs)
                 .mapToObj(slot -> new Move(slot, base.heirNumber(slot), heirNumber(slot)))
                 .toList();
+    }
+
+    /** How the slot's object was created, if this is its first heir and nobody else has had cause to write it. */
+    public @Nullable Blanks blankOf(Move move) {
+        return blanks != null && move.from() == 0 && move.slot() >= blanks.from() ? blanks : null;
     }
 
     /** The last epoch to say that an operator had amended the slot's binding, or 0. */

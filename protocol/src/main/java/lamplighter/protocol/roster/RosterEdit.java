@@ -19,6 +19,7 @@ final class RosterEdit {
     private @Nullable List<Member> members;
     private SlotTable.Edit heirs;
     private SlotTable.Edit touched;
+    private @Nullable Blanks blanks;
     private @Nullable SortedSet<String> drained;
     private final List<Departure> departed = new ArrayList<>();
 
@@ -30,6 +31,7 @@ final class RosterEdit {
         admissions = start.admissions();
         heirs = new SlotTable.Edit(start.heirs());
         touched = new SlotTable.Edit(start.touched());
+        blanks = start.blanks();
     }
 
     /** A change with a floor ignores everything before it, so it must come first. */
@@ -45,7 +47,8 @@ final class RosterEdit {
                     SlotTable.EMPTY,
                     SlotTable.EMPTY,
                     new TreeSet<>(),
-                    List.of());
+                    List.of(),
+                    null);
             epoch = start.epoch();
             halt = null;
             admissions = 0;
@@ -88,7 +91,8 @@ final class RosterEdit {
                 heirs.finish(),
                 touched.finish(),
                 drained == null ? start.drained() : drained,
-                departures);
+                departures,
+                blanks);
     }
 
     private void applyToMembers(Change change) {
@@ -118,13 +122,26 @@ final class RosterEdit {
     }
 
     private void applyToSlots(Change change) {
-        heirs.growTo(Objects.requireNonNullElse(change.slots(), 0));
+        if (change.slots() != null) {
+            heirs.growTo(change.slots());
+            blanks = change.blanks();
+        }
         int[] pairs = Objects.requireNonNullElse(change.heirs(), new int[0]);
         for (int i = 0; i < pairs.length; i += 2) {
+            if (heirs.get(pairs[i]) != 0) {
+                noLongerBlank(pairs[i]);
+            }
             heirs.set(pairs[i], pairs[i + 1]);
         }
         for (int slot : Objects.requireNonNullElse(change.touched(), new int[0])) {
+            noLongerBlank(slot);
             touched.set(slot, epoch);
+        }
+    }
+
+    private void noLongerBlank(int slot) {
+        if (blanks != null && slot >= blanks.from()) {
+            blanks = null;
         }
     }
 

@@ -46,7 +46,7 @@ public final class SlotTable {
     }
 
     long get(int slot) {
-        return page(slot / PAGE)[slot % PAGE];
+        return page(pages, slot / PAGE)[slot % PAGE];
     }
 
     /** The slots of this table whose number is another in that one, in order. */
@@ -54,7 +54,7 @@ public final class SlotTable {
         IntStream.Builder slots = IntStream.builder();
         for (int page = 0; page < pages.length; page++) {
             long[] ours = pages[page];
-            long[] theirs = other.page(page);
+            long[] theirs = page(other.pages, page);
             for (int i = 0; ours != theirs && i < Math.min(PAGE, size - page * PAGE); i++) {
                 if (ours[i] != theirs[i]) {
                     slots.add(page * PAGE + i);
@@ -64,7 +64,7 @@ public final class SlotTable {
         return slots.build();
     }
 
-    private long[] page(int number) {
+    private static long[] page(long[][] pages, int number) {
         return number < pages.length ? pages[number] : ZEROS;
     }
 
@@ -80,6 +80,10 @@ public final class SlotTable {
             size = start.size;
         }
 
+        long get(int slot) {
+            return page(pages, slot / PAGE)[slot % PAGE];
+        }
+
         void growTo(int count) {
             size = Math.max(size, count);
         }
@@ -90,7 +94,7 @@ public final class SlotTable {
             if (pages == start.pages || page >= pages.length) {
                 resize(page < pages.length ? pages.length : Math.max(page + 1, 2 * pages.length));
             }
-            if (pages[page] == start.page(page)) {
+            if (pages[page] == page(start.pages, page)) {
                 pages[page] = pages[page].clone();
             }
             pages[page][slot % PAGE] = value;

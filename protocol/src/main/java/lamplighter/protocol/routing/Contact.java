@@ -89,11 +89,14 @@ final class Contact {
         hintSoon();
     }
 
-    void want(int slot, long underEpoch) {
+    boolean wasToldOf(long newEpoch) {
+        return epoch >= newEpoch;
+    }
+
+    /** The next hint asks for the slot. */
+    void want(int slot) {
         start();
-        epoch = underEpoch;
         wanted.add(slot);
-        hintSoon();
     }
 
     void send(ToBox message) {

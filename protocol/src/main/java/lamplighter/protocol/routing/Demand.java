@@ -69,7 +69,7 @@ final class Demand {
         if (heir != null
                 && (!heir.equals(want.toldWhom) || want.told.plus(TELL_AGAIN).isBefore(now))) {
             want.told = now;
-            heir.want(slot, roster.epoch());
+            fleet.want(heir, slot);
         }
         want.toldWhom = heir;
     }

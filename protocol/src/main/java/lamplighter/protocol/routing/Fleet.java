@@ -2,14 +2,12 @@ package lamplighter.protocol.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.link.ToBox;
@@ -20,22 +18,26 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge's contacts, kept in step with the roster. It tells each box of the epochs that concern it (rule 13). */
 final class Fleet {
-    private static final Duration CONNECT_TICK = Duration.ofMillis(20);
-    /** A box reads the edges' directory when a new edge calls, so the calls take part of the spare budget. */
+    /**
+     * A box reads the edges' directory when a new edge calls, and the roster when it is told of an epoch. So either kind
+     * of call takes part of the spare budget.
+     */
     private static final double SHARE_OF_SPARE = 0.7;
 
-    private final Context context;
     private final Function<Member, Contact> contactFor;
     private final Consumer<Contact> left;
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
-    private final Deque<Contact> unstarted = new ArrayDeque<>();
+    private final Trickle<Contact> unstarted;
+    private final Trickle<Contact> untold;
     private final Wardens wardens = new Wardens();
     private Roster roster = Roster.EMPTY;
 
     Fleet(Context context, Function<Member, Contact> contactFor, Consumer<Contact> left) {
-        this.context = context;
         this.contactFor = contactFor;
         this.left = left;
+        DoubleSupplier rate = () -> SHARE_OF_SPARE * roster.timings().spareRate();
+        unstarted = new Trickle<>(context, rate, Contact::start);
+        untold = new Trickle<>(context, rate, contact -> contact.concern(roster.epoch()));
     }
 
     /** Any thread may ask. */
@@ -57,18 +59,25 @@ final class Fleet {
                 left.accept(contact);
             }
         }
-        boolean wasIdle = unstarted.isEmpty();
         for (Member member : next.members()) {
-            contacts.computeIfAbsent(member.number(), _ -> {
-                unstarted.add(contactFor.apply(member));
-                return unstarted.getLast();
-            });
-        }
-        if (wasIdle) {
-            connectSome();
+            if (!contacts.containsKey(member.number())) {
+                Contact contact = contactFor.apply(member);
+                contacts.put(member.number(), contact);
+                unstarted.add(contact);
+            }
         }
         if (before.epoch() > next.floor()) {
             hintThoseConcerned(before, next);
+        }
+    }
+
+    /** Requests are waiting for a slot of which this box is the heir. */
+    void want(Contact heir, int slot) {
+        heir.want(slot);
+        if (heir.wasToldOf(roster.epoch())) {
+            heir.concern(roster.epoch());
+        } else {
+            untold.add(heir);
         }
     }
 
@@ -82,7 +91,8 @@ final class Fleet {
     }
 
     private void hintThoseConcerned(Roster before, Roster next) {
-        var concerned = new TreeSet<Integer>();
+        var concerned = new LinkedHashSet<Integer>();
+        wardens.in(next).forEach(warden -> concerned.add(warden.number()));
         for (Roster.Move move : next.movesSince(before)) {
             concerned.add(move.from());
             concerned.add(move.to());
@@ -91,20 +101,6 @@ final class Fleet {
         if (next.halt() != null) {
             next.members().forEach(member -> concerned.add(member.number()));
         }
-        wardens.in(next).forEach(warden -> concerned.add(warden.number()));
-        concerned.stream()
-                .map(contacts::get)
-                .filter(Objects::nonNull)
-                .forEach(contact -> contact.concern(next.epoch()));
-    }
-
-    private void connectSome() {
-        double perTick = SHARE_OF_SPARE * roster.timings().spareRate() * CONNECT_TICK.toMillis() / 1000;
-        for (int i = 0; i < perTick && !unstarted.isEmpty(); i++) {
-            unstarted.removeFirst().start();
-        }
-        if (!unstarted.isEmpty()) {
-            context.after(CONNECT_TICK, this::connectSome);
-        }
+        concerned.stream().map(contacts::get).filter(Objects::nonNull).forEach(untold::add);
     }
 }

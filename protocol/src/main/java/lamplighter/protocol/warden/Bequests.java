@@ -1,12 +1,19 @@
 package lamplighter.protocol.warden;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.membership.Silence;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
@@ -29,39 +36,57 @@ final class Bequests {
     private final Context context;
     private final Watch watch;
     private final Map<Integer, Bequest> bySlot = new HashMap<>();
-    private Roster known;
 
-    Bequests(Context context, Watch watch, Roster known) {
+    Bequests(Context context, Watch watch) {
         this.context = context;
         this.watch = watch;
-        this.known = known;
     }
 
-    void follow(Roster roster) {
-        for (Roster.Move move : roster.movesSince(known)) {
+    void follow(Roster roster, List<Roster.Move> moves) {
+        for (Roster.Move move : moves) {
             if (move.from() != 0 && (bySlot.remove(move.slot()) != null || roster.member(move.from()) == null)) {
                 bySlot.put(move.slot(), new Bequest(move.to(), context.now()));
             }
         }
-        known = roster;
     }
 
     /** The slots whose heirs are overdue, and have shown no sign of life since they were named. */
-    Set<Integer> stranded(Predicate<Member> overdue) {
-        var stranded = new HashSet<Integer>();
+    Set<Integer> stranded(Roster roster, Predicate<Member> overdue) {
+        var late = new LinkedHashMap<Member, List<Integer>>();
         bySlot.entrySet().removeIf(entry -> {
-            Member heir = known.member(entry.getValue().heir());
+            Member heir = roster.member(entry.getValue().heir());
             Silence silence = heir == null ? null : watch.of(heir.box()).silence;
             boolean over = heir == null
                     || silence == null
                     || entry.getValue().at().plus(IN_FLIGHT).isBefore(silence.since());
             if (heir != null && !over && overdue.test(heir)) {
-                stranded.add(entry.getKey());
+                late.computeIfAbsent(heir, _ -> new ArrayList<>()).add(entry.getKey());
             }
             return over;
         });
+        var stranded = new HashSet<Integer>();
         // When many are late at once, the bucket is the likelier cause, and more moves would only add to its load.
-        long late = stranded.stream().map(known::heirNumber).distinct().count();
-        return late <= MOST_SILENT_HEIRS ? stranded : Set.of();
+        if (late.size() <= MOST_SILENT_HEIRS) {
+            late.forEach((heir, slots) -> {
+                if (isLateByItsOwnWord(watch.of(heir.box()), roster.timings())) {
+                    stranded.addAll(slots);
+                }
+            });
+        }
+        return stranded;
+    }
+
+    /** A box that is being throttled states a longer lease and beats less often. Only its beat's body says so. */
+    private boolean isLateByItsOwnWord(Sighting sighting, Timings timings) {
+        if (!sighting.isRead()) {
+            watch.read(sighting);
+            return false;
+        }
+        Beat beat = sighting.beat();
+        return beat == null
+                || beat.lease().compareTo(timings.lease()) <= 0
+                || context.elapsed(
+                        requireNonNull(sighting.silence).since(),
+                        Timings.beatPeriod(beat.lease(), true).plus(IN_FLIGHT));
     }
 }

@@ -12,8 +12,9 @@ import lamplighter.protocol.placement.Levelling;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
 
-/** Paces {@link Levelling}: a step a second, within a fifth of the spare budget, and none during a deploy. */
+/** Paces {@link Levelling}: a step a second, within a fifth of the spare budget, and none during a deploy or a failover. */
 final class Rebalancer {
     private static final Duration STEP = Duration.ofSeconds(1);
     /** In a deploy the boxes that come back empty are filled by the next to drain, so that each app moves once. */
@@ -22,17 +23,26 @@ final class Rebalancer {
     private static final Duration BUSY_LIST_GOOD_FOR = Duration.ofSeconds(5);
     private static final double SHARE_OF_SPARE = 0.2;
     private static final int REQUESTS_PER_MOVE = 5;
+    private static final int REQUESTS_PER_ORPHAN = 3;
 
     private final Context context;
     private final Watch watch;
     private LocalTick lastStep;
     private LocalTick lastDrain = LocalTick.LONG_AGO;
+    private LocalTick movesDone = LocalTick.LONG_AGO;
     private boolean levelling;
 
     Rebalancer(Context context, Watch watch) {
         this.context = context;
         this.watch = watch;
         lastStep = context.now();
+    }
+
+    void follow(Roster roster, List<Roster.Move> moves) {
+        movesDone = movesDone
+                .orLater(context.now())
+                .plus(Spans.ofSeconds(
+                        REQUESTS_PER_ORPHAN * moves.size() / roster.timings().spareRate()));
     }
 
     void note(Change change) {
@@ -44,13 +54,15 @@ final class Rebalancer {
     /** The moves to make now, as pairs of a slot and its new heir's number. */
     int[] step(Roster roster, Fitness fitness) {
         boolean calm = context.elapsed(lastStep, STEP)
+                && movesDone.isBefore(context.now())
                 && context.elapsed(lastDrain, AFTER_A_DRAIN)
                 && !context.climate().throttling(context.now());
         if (!roster.settings().rebalance() || !calm || !(levelling || Levelling.isNeeded(roster, fitness))) {
             return new int[0];
         }
         int most = (int) Math.ceil(SHARE_OF_SPARE * roster.timings().spareRate() / REQUESTS_PER_MOVE);
-        List<Levelling.Transfer> transfers = Levelling.plan(roster, fitness, most);
+        // The next step is planned too, so that its givers' beats have been read by then.
+        List<Levelling.Transfer> transfers = Levelling.plan(roster, fitness, 2 * most);
         levelling = !transfers.isEmpty();
         var busy = new HashSet<Integer>();
         var informed = new ArrayList<Levelling.Transfer>();
@@ -58,8 +70,10 @@ final class Rebalancer {
             Sighting giver = watch.of(transfer.from().box());
             Sighting.Read read = giver.read;
             if (read != null && read.beat() != null && !context.elapsed(read.at(), BUSY_LIST_GOOD_FOR)) {
-                busy.addAll(read.beat().load().busy());
-                informed.add(transfer);
+                if (informed.size() < most) {
+                    busy.addAll(read.beat().load().busy());
+                    informed.add(transfer);
+                }
             } else {
                 watch.read(giver);
             }

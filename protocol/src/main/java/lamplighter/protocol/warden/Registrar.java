@@ -3,6 +3,7 @@ package lamplighter.protocol.warden;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import lamplighter.protocol.Context;
@@ -29,6 +30,10 @@ final class Registrar {
     private static final Duration LONGEST_SETTLING = Duration.ofSeconds(15);
     private static final Duration LEAST_GAP = Duration.ofMillis(50);
     private static final Duration LONGEST_GAP = Duration.ofMillis(800);
+    /** Each epoch sends its heirs to read the roster. The next waits, so that this takes a third of the spare budget. */
+    private static final int REQUESTS_PER_READER = 3;
+
+    private static final Duration LONGEST_BATCH = Duration.ofSeconds(2);
     /** With no change of members, placement is looked at again this often. */
     private static final Duration PLACEMENT_PERIOD = Duration.ofSeconds(1);
 
@@ -45,8 +50,9 @@ final class Registrar {
 
     private boolean writing;
     private LocalTick nextWrite = LocalTick.LONG_AGO;
+    private LocalTick batchEnds = LocalTick.LONG_AGO;
     private String lastWrite = "";
-    private long epoch;
+    private Roster known;
     private LocalTick epochSince;
     private LocalTick placedAt = LocalTick.LONG_AGO;
     private LocalTick lastJoin;
@@ -61,7 +67,8 @@ final class Registrar {
         this.edgesExist = edgesExist;
         this.review = review;
         census = new Census(context, watch);
-        bequests = new Bequests(context, watch, follower.roster());
+        known = follower.roster();
+        bequests = new Bequests(context, watch);
         rebalancer = new Rebalancer(context, watch);
         archivist = new Archivist(context);
         epochSince = context.now();
@@ -78,7 +85,7 @@ final class Registrar {
     void review(int rank) {
         Roster roster = follower.roster();
         noteEpoch(roster);
-        if (writing || context.now().isBefore(nextWrite)) {
+        if (writing || context.now().isBefore(nextWrite.orLater(batchEnds))) {
             return;
         }
         boolean leading = leads(rank);
@@ -101,9 +108,18 @@ final class Registrar {
     }
 
     private void noteEpoch(Roster roster) {
-        if (roster.epoch() != epoch) {
-            epoch = roster.epoch();
-            bequests.follow(roster);
+        if (roster.epoch() != known.epoch()) {
+            List<Roster.Move> moves = roster.movesSince(known);
+            known = roster;
+            bequests.follow(roster, moves);
+            rebalancer.follow(roster, moves);
+            int readers = Math.min(moves.size(), roster.members().size());
+            batchEnds = context.now()
+                    .plus(Spans.min(
+                            LONGEST_BATCH,
+                            Spans.ofSeconds(REQUESTS_PER_READER
+                                    * readers
+                                    / roster.timings().spareRate())));
             epochSince = context.now();
             placedAt = LocalTick.LONG_AGO;
             lastJoin = roster.admissions() == admissions ? lastJoin : context.now();
@@ -117,16 +133,17 @@ final class Registrar {
             return new int[0];
         }
         Timings timings = next.timings();
-        Predicate<Member> overdue = member -> watch.isOverdue(member, timings);
+        // The first heirs are named from the whole fleet. Boxes that have just come through the throttle beat slowly.
+        Predicate<Member> overdue = member -> !next.isUnplaced() && watch.isOverdue(member, timings);
         Fitness fitness = Fitness.of(next, overdue, edgesExist.getAsBoolean());
-        int[] heirs = Placement.heirs(next, fitness, bequests.stranded(overdue));
+        int[] heirs = Placement.heirs(next, fitness, bequests.stranded(next, overdue));
         rebalancer.note(members);
         return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
     }
 
     /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */
     private boolean isSettling(Roster next) {
-        if (next.slots() == 0 || next.heirNumber(0) != 0) {
+        if (next.slots() == 0 || !next.isUnplaced()) {
             return false;
         }
         settlingSince = settlingSince == null ? context.now() : settlingSince;
@@ -143,7 +160,7 @@ final class Registrar {
         follower.propose(archivist.trimmed(next, watch.storeNow()), scope.whileOpen((Boolean landed) -> {
             writing = false;
             placedAt = LocalTick.LONG_AGO;
-            // Each epoch sends its heirs to read the roster, so a large change is followed by a longer batch.
+            // A large change is followed by a longer batch.
             Duration gap = Spans.min(
                     LONGEST_GAP,
                     Spans.max(

@@ -80,6 +80,18 @@ class PlacementTest {
     }
 
     @Test
+    void nothingMovesForABoxThatWasLateWhenAThirdOfTheFleetDied() {
+        Roster before = placed(60, 1200);
+        Roster lost = before.next(leaving(before, before.members().subList(40, 60)));
+        Fitness oneLate = Fitness.of(lost, member -> member.number() == 1, true);
+
+        Roster after = withHeirs(lost, Placement.heirs(lost, oneLate, Set.of()));
+
+        assertThat(load(after, 1)).isEqualTo(20);
+        assertThat(Levelling.isNeeded(after, fitness(after))).isFalse();
+    }
+
+    @Test
     void aNewBoxFillsByItsWeightWithSleepingSlots() {
         Roster roster = placed(4, 600).next(joining(List.of(member(5, 4, 2))));
         Set<Integer> busy = IntStream.range(0, 300).boxed().collect(Collectors.toSet());

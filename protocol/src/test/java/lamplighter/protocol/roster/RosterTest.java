@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.placement.Wardens;
+import lamplighter.protocol.time.StoreTime;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class RosterTest {
         var rosters = new ArrayList<>(List.of(placed(5, 1)));
         var heirs = new ArrayList<long[]>(List.of(rosters.getFirst().heirs().toArray()));
         for (int epoch = 0; epoch < 20; epoch++) {
-            Roster opened = rosters.getLast().next(Change.opening(random.nextInt(500)));
+            Roster opened = rosters.getLast().next(Change.opening(random.nextInt(500), null));
             int[] pair = {random.nextInt(opened.slots()), 1 + random.nextInt(5)};
             rosters.add(withHeirs(opened, pair));
             heirs.add(rosters.getLast().heirs().toArray());
@@ -51,6 +52,21 @@ class RosterTest {
                 .next(joining(List.of(member(1, 102, 1))).withHeirs(new int[] {0, 1}));
 
         assertThat(after.movesSince(before)).containsExactly(new Roster.Move(0, 0, 1));
+    }
+
+    @Test
+    void onlyTheFirstHeirOfAnUntouchedSlotIsToldThatItIsBlank() {
+        var blanks = new Blanks(1, "w", new StoreTime(0));
+        Roster named = withHeirs(placed(2, 1).next(Change.opening(2, blanks)), new int[] {1, 1});
+        var first = new Roster.Move(1, 0, 1);
+
+        assertThat(named.blankOf(first)).isEqualTo(blanks);
+        assertThat(named.blankOf(new Roster.Move(0, 0, 1))).isNull();
+        assertThat(named.next(Change.touching(1)).blankOf(first)).isNull();
+        assertThat(named.next(Change.opening(3, null)).blankOf(first)).isNull();
+        // To a box that missed the first naming, the second looks like a first.
+        assertThat(withHeirs(named, new int[] {1, 2}).blankOf(new Roster.Move(1, 0, 2)))
+                .isNull();
     }
 
     @Test

@@ -43,18 +43,34 @@ public final class Yard {
 
     /** Makes the cluster and imports its hostnames, and then powers every machine on. */
     public void open() {
+        makeCluster();
+        importHostnames();
+        startBoxes();
+        startEdges();
+    }
+
+    public void makeCluster() {
         operator.insist(() -> operator.init(blueprint.slots()));
         operator.insist(() -> operator.set(blueprint.settings().toString(), _ -> blueprint.settings()));
+    }
+
+    public void importHostnames() {
         operator.insist(() -> operator.add(
                 IntStream.range(0, blueprint.hostnames())
                         .mapToObj(number -> new Assignment(hostname(number), null))
                         .toList(),
                 false));
+    }
+
+    public void startBoxes() {
         for (Blueprint.Pool pool : blueprint.pools()) {
             for (int i = 0; i < pool.boxes(); i++) {
                 addBox(pool.name(), 1);
             }
         }
+    }
+
+    public void startEdges() {
         for (int i = 0; i < blueprint.edges(); i++) {
             String pool = blueprint.pools().get(i % blueprint.pools().size()).name();
             edges.add(new EdgeMachine(this, "edge-" + i, pool));

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.Spans;
 import lamplighter.simulator.check.Checker;
 import lamplighter.simulator.check.Ledger;
@@ -25,8 +27,8 @@ public final class Performance {
             Map<String, String> figures, @Nullable String violation) {}
 
     private static final double REFERENCE_PUT_MILLIS = 50;
-    private static final Duration LONGEST_START = Duration.ofMinutes(30);
-    private static final Duration EDGES_SETTLE = Duration.ofSeconds(2);
+    private static final Duration LONGEST_STEP = Duration.ofMinutes(5);
+    private static final Duration EDGES_SETTLE = Duration.ofSeconds(15);
 
     private final Scenario scenario;
     private final World world;
@@ -61,23 +63,50 @@ public final class Performance {
     }
 
     public Report run() {
-        yard.open();
-        long poweredOn = world.now();
-        report.put("import", seconds(poweredOn) + " s, into " + ledger.roster().slots() + " slots");
-        int[] bound = {0};
-        yard.runUntil(
-                () -> {
-                    while (bound[0] < ledger.roster().slots() && ledger.owner(bound[0]) != null) {
-                        bound[0]++;
-                    }
-                    return bound[0] == ledger.roster().slots();
-                },
-                LONGEST_START);
-        report.put("cold start", seconds(world.now() - poweredOn) + " s to everything bound");
-        yard.runFor(EDGES_SETTLE);
-        world.trace("SCENARIO", () -> "time starts");
-        perform();
+        if (bringUp()) {
+            world.trace("SCENARIO", () -> "time starts");
+            perform();
+        }
         return new Report(report, violation);
+    }
+
+    /** In the order of a drill: the boxes, the hostnames, and then the edges. False if the fleet never got going. */
+    private boolean bringUp() {
+        yard.makeCluster();
+        long poweredOn = world.now();
+        yard.startBoxes();
+        if (!await("boxes up", poweredOn, () -> ledger.roster().members().size() == scenario.boxes())) {
+            return false;
+        }
+        yard.runFor(Timings.LONGEST_POLL);
+        long importBegan = world.now();
+        yard.importHostnames();
+        report.put(
+                "import",
+                seconds(world.now() - importBegan) + " s, into "
+                        + ledger.roster().slots() + " slots");
+        int[] bound = {0};
+        if (!await("cold start", importBegan, () -> {
+            while (bound[0] < ledger.roster().slots() && ledger.owner(bound[0]) != null) {
+                bound[0]++;
+            }
+            return bound[0] == ledger.roster().slots();
+        })) {
+            return false;
+        }
+        yard.startEdges();
+        yard.runFor(EDGES_SETTLE);
+        return true;
+    }
+
+    private boolean await(String step, long began, BooleanSupplier done) {
+        boolean inTime = yard.runUntil(done, LONGEST_STEP);
+        String took = seconds(world.now() - began) + " s";
+        report.put(step, inTime ? took : "given up after " + took);
+        if (!inTime && violation == null) {
+            violation = "the fleet did not start";
+        }
+        return inTime;
     }
 
     private void perform() {

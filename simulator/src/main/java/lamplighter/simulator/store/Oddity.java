@@ -10,5 +10,7 @@ public enum Oddity {
     SHORT_PAGES,
     UNORDERED_PAGES,
     /** MinIO's: a put with If-Match creates a key that is missing. */
-    IF_MATCH_CREATES
+    IF_MATCH_CREATES,
+    /** As under SSE-KMS, a tag is not the MD5 of the body. */
+    OPAQUE_TAGS
 }

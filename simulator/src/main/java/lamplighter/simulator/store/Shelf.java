@@ -107,7 +107,7 @@ public final class Shelf {
     }
 
     public void corrupt(String key, byte[] body) {
-        damage(key, StoredObject.of(body, stamp()));
+        damage(key, StoredObject.of(body, stamp(), shows(Oddity.OPAQUE_TAGS)));
     }
 
     GetResult get(String key, @Nullable ETag known) {
@@ -129,7 +129,7 @@ public final class Shelf {
             world.trace("bucket", () -> "refuses " + writer + "'s put of " + write.key());
             return new PutResult.Refused();
         }
-        var after = StoredObject.of(write.body(), stamp());
+        var after = StoredObject.of(write.body(), stamp(), shows(Oddity.OPAQUE_TAGS));
         world.trace("bucket", () -> "applies " + writer + "'s put of " + write.key() + " " + excerpt(write.body()));
         world.imprint(after.tag().hashCode());
         set(write.key(), after);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -60,16 +61,20 @@ abstract class Incident {
     }
 
     void open(int boxes, int edges, int hostnames, Settings settings) {
+        build(boxes, edges, hostnames, settings, EnumSet.allOf(Oddity.class));
+        yard.open();
+        runFor(20);
+        everythingIsServed();
+    }
+
+    /** An empty bucket, and no machine running yet. */
+    void build(int boxes, int edges, int hostnames, Settings settings, Set<Oddity> oddities) {
         var world = new World(7, System.getProperty("trace") == null ? null : System.out::println);
-        var oddities = EnumSet.allOf(Oddity.class);
         yard = new Yard(world, Blueprint.of(boxes, edges, hostnames, CatalogHead.MAX_SLOTS, settings, oddities));
         ledger = Checker.installAll(yard);
         for (Mishap mishap : Mishap.values()) {
             yard.store().suffer(mishap, -mishap.referenceShare(), FOR_GOOD);
         }
-        yard.open();
-        runFor(20);
-        everythingIsServed();
     }
 
     void runFor(double seconds) {
