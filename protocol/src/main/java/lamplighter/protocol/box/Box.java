@@ -23,6 +23,7 @@ import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.warden.Recollection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class Box {
     private final Profile profile;
     private final Apps apps;
     private final RosterFollower follower;
+    private final Recollection recollection = new Recollection();
     private final EdgeDirectory edges;
     private final Gate gate;
     private final Scope polling;
@@ -194,7 +196,8 @@ public final class Box {
         Incarnation incarnation = current;
         if (incarnation != null && incarnation.holdings() == null) {
             // The roster does not show how many others are joining too, so its size says nothing of the load.
-            return mayHurry ? Spans.min(eagerPoll, HURRIED_POLL) : Timings.LONGEST_POLL;
+            // One that is joining again still owes the deadlines, and must not sleep through the end of a throttle.
+            return mayHurry ? Spans.min(eagerPoll, HURRIED_POLL) : past.isEmpty() ? Timings.LONGEST_POLL : HURRIED_POLL;
         } else if (drained != null) {
             return Spans.min(eagerPoll, usual);
         } else if (mayHurry && follower.roster().isUnplaced()) {
@@ -233,7 +236,7 @@ public final class Box {
 
     private void incarnate(NameClaim.Vacancy vacancy) {
         stopClaiming();
-        var incarnation = new Incarnation(context, profile, vacancy, follower, apps, new Agent());
+        var incarnation = new Incarnation(context, profile, vacancy, follower, recollection, apps, new Agent());
         current = incarnation;
         incarnation.start();
         pollEagerly();

@@ -32,6 +32,7 @@ import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.warden.Duty;
+import lamplighter.protocol.warden.Recollection;
 import lamplighter.protocol.witness.Vouching;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,7 @@ final class Incarnation {
             Profile profile,
             NameClaim.Vacancy vacancy,
             RosterFollower follower,
+            Recollection recollection,
             Apps apps,
             Agent agent) {
         scope = new Scope(outer);
@@ -106,7 +108,7 @@ final class Incarnation {
         condition = new Condition(context, vacancy.strikes());
         audience = new Audience(scope, id, new ForAudience());
         vouching = new Vouching(context, profile.pool(), new ForVouching());
-        duty = new Duty(scope, follower, profile.box(), id, heart, audience::isLongAttended);
+        duty = new Duty(scope, follower, profile.box(), id, heart, recollection, audience::isLongAttended);
     }
 
     String id() {
@@ -237,6 +239,7 @@ final class Incarnation {
                     stated.toMillis(),
                     self == null ? 0 : self.admitted(),
                     vacancy.follows(),
+                    self == null ? vacancy.cause() : null,
                     vacancy.strikes(),
                     context.now().since(born).toMillis(),
                     holdings == null ? Beat.Load.NONE : holdings.load(),

@@ -65,6 +65,11 @@ public final class Climate {
         return now.isBefore(throttlingUntil);
     }
 
+    /** Whether it has throttled at all, even in a burst. Work that is only a precaution should stop. */
+    public boolean throttledLately(LocalTick now) {
+        return now.isBefore(spellEnds);
+    }
+
     /** Why the latest call failed, or null if it was answered. */
     public @Nullable Failure lastFailure() {
         return lastFailure;

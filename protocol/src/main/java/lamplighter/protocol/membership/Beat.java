@@ -16,6 +16,7 @@ import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.roster.Landmarks;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence counts this incarnation's attempts, so that each body is unique and names its write
  * @param admitted the epoch that admitted it, or 0 until it knows
  * @param follows the last few incarnations of this name that are known to have stopped
+ * @param vacated why the first of those was sealed; stated only while joining
  * @param strikes how many of its predecessors in a row crashed soon after starting
  * @param witness the edge whose vouches it also needs, if any
  * @param sent when it was sent, by the roster's revisions; may be empty
@@ -37,6 +39,7 @@ public record Beat(
         long leaseMillis,
         long admitted,
         List<String> follows,
+        @Nullable String vacated,
         int strikes,
         long uptimeMillis,
         Load load,
@@ -76,8 +79,23 @@ public record Beat(
         }
     }
 
-    /** @param crashed whether the incarnation ended without draining, which counts towards probation */
-    public record Verdict(String write, String cause, boolean crashed) {
+    /** One stored version of a beat. */
+    public record Version(String tag, StoreTime stamped) {
+        public Version {
+            requireNonNull(tag);
+            requireNonNull(stamped);
+        }
+    }
+
+    /**
+     * @param crashed whether the incarnation ended without draining, which counts towards probation
+     * @param barred the last beat that an evicted box wrote itself, from which its lease counts
+     */
+    public record Verdict(
+            String write,
+            String cause,
+            boolean crashed,
+            @Nullable Version barred) {
         public Verdict {
             requireNonNull(write);
             requireNonNull(cause);
@@ -125,18 +143,29 @@ public record Beat(
         return verdict == null ? "" : verdict.cause();
     }
 
-    /** Bars further beats. The lease that it stated must still run out before the seal (rule 6). */
-    public Beat evicted(String write, String cause) {
-        return ended(BoxState.EVICTED, new Verdict(write, cause, false));
+    public @Nullable Version barred() {
+        return verdict == null ? null : verdict.barred();
     }
 
+    /** Bars further beats. The lease that it stated must still run out before the seal (rule 6). */
+    public Beat evicted(String write, String cause) {
+        return evicted(write, cause, null);
+    }
+
+    /** @param stored the version that holds this beat; without it, the lease counts from the eviction */
+    public Beat evicted(String write, String cause, @Nullable Version stored) {
+        return ended(BoxState.EVICTED, new Verdict(write, cause, false, stored));
+    }
+
+    /** An eviction stays the cause, whoever seals it. */
     public Beat sealed(String write, String cause, boolean crashed) {
-        return ended(BoxState.SEALED, new Verdict(write, cause, crashed));
+        boolean evicted = state == BoxState.EVICTED;
+        return ended(BoxState.SEALED, new Verdict(write, evicted ? cause() : cause, crashed && !evicted, null));
     }
 
     /** Warns a newcomer under this name that a delete is on its way. */
     public Beat collected(String write) {
-        return ended(BoxState.COLLECTED, new Verdict(write, cause(), false));
+        return ended(BoxState.COLLECTED, new Verdict(write, cause(), false, null));
     }
 
     /** This beat as a conditional write, padded with spaces so that its size gives its signal. */
@@ -156,6 +185,7 @@ public record Beat(
                 leaseMillis,
                 admitted,
                 follows,
+                vacated,
                 strikes,
                 uptimeMillis,
                 load,

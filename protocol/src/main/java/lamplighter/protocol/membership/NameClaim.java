@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NameClaim {
     /** The version that the first beat replaces, and what it inherits from it. */
-    public record Vacancy(@Nullable ETag tag, List<String> follows, int strikes) {}
+    public record Vacancy(
+            @Nullable ETag tag,
+            List<String> follows,
+            @Nullable String cause,
+            int strikes) {}
 
     private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
     /** Leaves the seal to the wardens, who know better whether the bucket has been working. */
@@ -59,7 +63,7 @@ public final class NameClaim {
         LocalTick began = context.now();
         Reading.object(context, Beat.key(box), found -> {
             if (found == null) {
-                vacate(null, List.of(), 0);
+                vacate(null, List.of(), null, 0);
                 return;
             }
             boolean bucketStumbled = context.elapsed(began, DEFERENCE);
@@ -77,17 +81,17 @@ public final class NameClaim {
                 : beat.state() == BoxState.COLLECTED ? COLLECTION : beat.lease().plus(DEFERENCE);
         LocalTick now = context.now();
         if (beat != null && !beat.isSealed() && context.elapsed(quiet.since(), GRACE)) {
-            quiet = quiet.watchedSince(landmarks.writtenBy(beat.sent(), found, now));
+            quiet = quiet.watchedSince(landmarks.writtenBy(beat.sent(), found.modified(), found.now(), now));
         }
         boolean over = quiet.outlasts(wait, now);
         if (beat == null && over) {
-            vacate(found.tag(), List.of(), 0);
+            vacate(found.tag(), List.of(), null, 0);
         } else if (beat != null && (beat.state() == BoxState.SEALED || (beat.isSealed() && over))) {
             var follows = new ArrayList<>(List.of(beat.incarnation()));
             if (beat.admitted() == 0) { // Otherwise its own predecessors have left the roster already.
                 follows.addAll(beat.follows());
             }
-            vacate(found.tag(), follows, strikesAfter(beat));
+            vacate(found.tag(), follows, beat.cause(), strikesAfter(beat));
         } else if (beat != null && !beat.isSealed() && ownPast.contains(beat.incarnation())) {
             OwnSeal.seal(
                     context, box, beat.incarnation(), "it had stopped, and its agent started anew", false, this::look);
@@ -121,7 +125,7 @@ public final class NameClaim {
         return sealed.uptimeMillis() < SHORT_LIFE.toMillis() ? sealed.strikes() + 1 : 1;
     }
 
-    private void vacate(@Nullable ETag tag, List<String> sealed, int strikes) {
+    private void vacate(@Nullable ETag tag, List<String> sealed, @Nullable String cause, int strikes) {
         vacant.accept(new Vacancy(
                 tag,
                 Stream.concat(
@@ -129,6 +133,7 @@ public final class NameClaim {
                                 ownPast.stream().limit(1))
                         .distinct()
                         .toList(),
+                cause,
                 strikes));
     }
 }

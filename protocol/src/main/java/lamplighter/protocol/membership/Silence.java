@@ -35,6 +35,13 @@ public record Silence(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick
         return new Silence(tag, stamped, storeNow, since.orEarlier(earlier));
     }
 
+    /** Takes over a longer watch of the same beat, with the age that it had by the store's clock, steps and all. */
+    public Silence continuing(Silence other) {
+        long oldest = storeNow.epochMillis() - other.at(storeNow).age().toMillis();
+        return new Silence(
+                tag, new StoreTime(Math.min(stamped.epochMillis(), oldest)), storeNow, since.orEarlier(other.since));
+    }
+
     /** By the store's clock. */
     public Duration age() {
         return storeNow.since(stamped);

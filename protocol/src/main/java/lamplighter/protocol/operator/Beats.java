@@ -36,18 +36,35 @@ record Beats(Session session) {
      * is given nothing if the beat is corrupt, and is not called if there is none.
      */
     CompletableFuture<Void> amend(String box, Function<Optional<Beat>, Optional<Beat>> change) {
-        return Futures.object(session.context(), Beat.key(box)).thenCompose(found -> amend(found.orElse(null), change));
+        return rewrite(box, found -> change.apply(Beat.decode(found.body())));
     }
 
-    private CompletableFuture<Void> amend(
-            GetResult.@Nullable Found found, Function<Optional<Beat>, Optional<Beat>> change) {
-        Beat wanted =
-                found == null ? null : change.apply(Beat.decode(found.body())).orElse(null);
+    /** Bars the beats of that incarnation, unless it has ended. */
+    CompletableFuture<Void> evict(String box, String incarnation, String cause) {
+        return rewrite(
+                box,
+                found -> Beat.decode(found.body())
+                        .filter(beat ->
+                                beat.verdict() == null && beat.incarnation().equals(incarnation))
+                        .map(beat -> beat.evicted(
+                                session.context().uniqueId(),
+                                cause,
+                                new Beat.Version(found.tag().value(), found.modified()))));
+    }
+
+    private CompletableFuture<Void> rewrite(String box, Function<GetResult.Found, Optional<Beat>> change) {
+        return Futures.object(session.context(), Beat.key(box))
+                .thenCompose(found -> rewrite(found.orElse(null), change));
+    }
+
+    private CompletableFuture<Void> rewrite(
+            GetResult.@Nullable Found found, Function<GetResult.Found, Optional<Beat>> change) {
+        Beat wanted = found == null ? null : change.apply(found).orElse(null);
         if (found == null || wanted == null) {
             return Futures.done();
         }
         return Futures.write(session.context(), wanted.replacing(found.tag()))
                 .thenCompose(outcome ->
-                        outcome instanceof Pursuit.Lost lost ? amend(lost.current(), change) : Futures.done());
+                        outcome instanceof Pursuit.Lost lost ? rewrite(lost.current(), change) : Futures.done());
     }
 }

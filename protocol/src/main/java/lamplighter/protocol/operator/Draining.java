@@ -112,11 +112,7 @@ public final class Draining {
             return Futures.done();
         }
         return new Beats(session)
-                .amend(
-                        box,
-                        stored -> stored.filter(beat -> beat.verdict() == null
-                                        && beat.incarnation().equals(member.incarnation()))
-                                .map(beat -> beat.evicted(session.context().uniqueId(), "evicted by an operator")))
+                .evict(box, member.incarnation(), "evicted by an operator")
                 .thenCompose(_ -> session.await(
                         limit,
                         () -> box + " can no longer beat, but no other box has sealed it; is any running?",

@@ -218,6 +218,7 @@ public final class Recovery {
                     lease,
                     1,
                     List.of(),
+                    null,
                     0,
                     0,
                     Beat.Load.NONE,

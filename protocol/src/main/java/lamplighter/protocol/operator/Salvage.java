@@ -106,7 +106,8 @@ final class Salvage {
     }
 
     private CompletableFuture<Repair> rebuildCatalog(CatalogRemains remains, int slots, StoreTime now) {
-        floor = Math.max(floor, remains.version() + 1);
+        // A version is skipped, or an edge would take the new head for a rival successor of its own.
+        floor = Math.max(floor, remains.version() + 2);
         List<Row> rows = remains.rows(floor, slotsOfAppsWithState);
         Revision.Totals totals = remains.totals(rows, slots);
         var empty = new CatalogHead(

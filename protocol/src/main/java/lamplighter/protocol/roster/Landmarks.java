@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
@@ -83,18 +82,17 @@ public final class Landmarks {
      * A moment by which an object that has just been read was both sent, on the evidence of its bearings, and stored, on
      * that of its stamp. If they prove nothing, or the store's clock has stepped, that is now.
      */
-    public LocalTick writtenBy(List<Bearing> bearings, GetResult.Found found, LocalTick now) {
+    public LocalTick writtenBy(List<Bearing> bearings, StoreTime stamped, StoreTime storeNow, LocalTick now) {
         LocalTick sent = now;
         for (Landmark landmark : landmarks) {
             for (Bearing bearing : bearings) {
-                if (bearing.revision() < landmark.revision() && landmark.isSteadyUntil(now, found.now())) {
+                if (bearing.revision() < landmark.revision() && landmark.isSteadyUntil(now, storeNow)) {
                     sent = sent.orEarlier(
                             landmark.seen().plus(Timings.atMost(Duration.ofMillis(bearing.afterMillis()))));
                 }
             }
         }
-        LocalTick stored =
-                now.minus(Timings.surely(found.now().since(found.modified()))).plus(StoreTime.WOBBLE);
+        LocalTick stored = now.minus(Timings.surely(storeNow.since(stamped))).plus(StoreTime.WOBBLE);
         return sent.orLater(stored).orEarlier(now);
     }
 }

@@ -75,9 +75,12 @@ public final class RosterFollower {
         return storeNow;
     }
 
-    /** How long no warden had written the roster when it was last read, by the store's stamps or by our own watching. */
+    /**
+     * How long no warden had written the roster when it was last read, by the store's stamps or by our own watching. A
+     * stamp from the future counts as old, or a step back of the store's clock would hide the wardens' death.
+     */
     public Duration age() {
-        return Spans.max(storeNow.since(modified), answeredAt.since(revisedAt));
+        return Spans.max(storeNow.since(modified).abs(), answeredAt.since(revisedAt));
     }
 
     /** Whether the last warden to write the roster was this node. */

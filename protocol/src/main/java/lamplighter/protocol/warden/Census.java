@@ -1,12 +1,12 @@
 package lamplighter.protocol.warden;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.TreeMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.membership.Silence;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what the warden has read into the roster's next members. Only the sealed leave (rule 8). */
 final class Census {
+    private static final Duration HEARD_WITHIN = Timings.LONGEST_POLL.plusSeconds(2);
+
     private final Context context;
     private final Watch watch;
 
@@ -48,10 +50,9 @@ final class Census {
                 continue;
             }
             if (member != null && death == null) {
-                if (beat.incarnation().equals(member.incarnation())
-                        && beat.state() != member.state()
-                        && beat.signal() != Beat.JOINING) {
-                    states.put(member.number(), beat.state());
+                BoxState state = stateOf(sighting, beat, member);
+                if (beat.incarnation().equals(member.incarnation()) && state != member.state()) {
+                    states.put(member.number(), state);
                 }
             } else if (beat.signal() == Beat.JOINING && !isStale(sighting, beat, roster)) {
                 // It was unsealed when read. It may have been admitted, sealed and dropped since, and must not return.
@@ -70,10 +71,19 @@ final class Census {
         return Change.ofMembers(left, joined, states);
     }
 
+    /** A member whose beats still ask to join cannot read the roster, and so will not claim what it is given. */
+    private BoxState stateOf(Sighting sighting, Beat beat, Member member) {
+        if (beat.signal() != Beat.JOINING) {
+            return beat.state();
+        }
+        boolean deaf = context.elapsed(sighting.signalSince, HEARD_WITHIN)
+                && !context.climate().throttling(context.now());
+        return deaf ? BoxState.UNWELL : member.state();
+    }
+
     /** A joiner that is silent already, or a stray copy of a beat from before {@code recover}, would only be sealed again. */
     private boolean isStale(Sighting sighting, Beat beat, Roster roster) {
-        Silence silence = sighting.silence;
-        return (silence != null && context.elapsed(silence.seemsSince(context.now()), beat.lease()))
+        return context.elapsed(sighting.readSeemsSince(context.now()), beat.lease())
                 || beat.sent().stream().anyMatch(sent -> sent.revision() <= roster.floor());
     }
 
@@ -87,7 +97,9 @@ final class Census {
         if (beat.incarnation().equals(member.incarnation())) {
             return beat.isSealed() ? beat.cause() : null;
         } else if (beat.follows().contains(member.incarnation())) {
-            return "it stopped, and its box started anew";
+            boolean saysWhy =
+                    beat.vacated() != null && beat.follows().getFirst().equals(member.incarnation());
+            return saysWhy ? beat.vacated() : "it stopped, and its box started anew";
         } else if (read.epoch() < member.admitted()) {
             return null; // The read is older than the member.
         }

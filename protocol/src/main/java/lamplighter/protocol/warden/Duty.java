@@ -20,8 +20,8 @@ import lamplighter.protocol.witness.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a box acts as a warden: while the roster ranks it as one, or because the wardens have fallen silent and
- * it was the first to say so. Wardens hold no authority, so being wrong costs only requests.
+ * Decides when a box acts as a warden: while the roster ranks it as one, because the wardens have fallen silent and
+ * it was the first to say so, or while it sees their work left undone. Wardens hold no authority, so being wrong costs only requests.
  */
 public final class Duty {
     /** A volunteer stays for this long after its last write, so that rivals do not keep restarting the watch. */
@@ -41,7 +41,8 @@ public final class Duty {
     private final String box;
     private final String incarnation;
     private final Heart heart;
-    private final Glance glance;
+    private final Recollection recollection;
+    private final Lookout lookout;
     private final LocalTick began;
     private final Withdrawals withdrawals;
     private final BooleanSupplier edgesExist;
@@ -58,6 +59,7 @@ public final class Duty {
             String box,
             String incarnation,
             Heart heart,
+            Recollection recollection,
             BooleanSupplier edgesExist) {
         this.scope = scope;
         this.context = scope.context();
@@ -67,7 +69,8 @@ public final class Duty {
         this.heart = heart;
         this.edgesExist = edgesExist;
         began = context.now();
-        glance = new Glance(context);
+        this.recollection = recollection;
+        lookout = new Lookout(context, follower, recollection, this::reconsider);
         withdrawals = new Withdrawals(context);
     }
 
@@ -90,18 +93,22 @@ public final class Duty {
             volunteeredAt = context.now();
         }
         if (rank >= 0) {
-            work(rank);
+            work(rank, "at rank " + rank);
         } else if (!context.elapsed(volunteeredAt, VOLUNTEERS_TERM)) {
-            work(follower.isKeptHere() ? 0 : Wardens.COUNT);
+            work(follower.isKeptHere() ? 0 : Wardens.COUNT, "since the wardens are silent");
+        } else if (lookout.seesWorkUndone()) {
+            work(Wardens.COUNT, "since a silent box is still in the roster");
+            volunteerIfSilent(roster);
         } else {
-            rest();
             // To a newcomer, or after an outage, a fresh roster proves little: its writer may be dead already.
             boolean newHere = !roster.members().isEmpty() && !context.elapsed(began, Timings.PULSE);
             if (newHere
+                    || shift != null // Whoever takes over may not last.
                     || follower.age().compareTo(PULSE_LATE) > 0
                     || !context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE)) {
-                glance.takeUnlessRecent(roster.members().size());
+                lookout.doubt();
             }
+            rest();
             volunteerIfSilent(roster);
         }
     }
@@ -113,12 +120,10 @@ public final class Duty {
         }
     }
 
-    private void work(int atRank) {
+    private void work(int atRank, String why) {
         if (shift == null) {
-            context.report(
-                    Event.WARDEN_ON_DUTY,
-                    rank >= 0 ? "on warden duty, at rank " + atRank : "on warden duty, since the wardens are silent");
-            shift = new Shift(context, follower, box, heart.grace(), glance, withdrawals, edgesExist);
+            context.report(Event.WARDEN_ON_DUTY, "on warden duty, " + why);
+            shift = new Shift(context, follower, box, heart.grace(), recollection, withdrawals, edgesExist);
             heart.onDuty(true);
         }
         shift.rank(atRank);

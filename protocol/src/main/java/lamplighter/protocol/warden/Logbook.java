@@ -18,6 +18,7 @@ import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.membership.Silence;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +32,22 @@ final class Logbook {
     private static final String KEY = RosterHead.SNAPSHOTS + "logbook";
 
     /** A live box beats more often than this, so a quiet fleet writes no logbook. */
-    private static final Duration WORTH_NOTING = Duration.ofSeconds(7);
+    static final Duration WORTH_NOTING = Duration.ofSeconds(7);
 
-    record Entry(String box, String tag, long stoodMillis) {
+    /** @param ageMillis by the store's clock, which may have stepped back since the stamp */
+    record Entry(
+            String box,
+            String tag,
+            long stoodMillis,
+            @Nullable Long ageMillis) {
         Entry {
             requireNonNull(box);
             requireNonNull(tag);
+        }
+
+        Silence asOf(LocalTick now, StoreTime storeNow) {
+            var stamped = new StoreTime(storeNow.epochMillis() - (ageMillis == null ? 0 : ageMillis));
+            return new Silence(new ETag(tag), stamped, storeNow, now.minus(Duration.ofMillis(stoodMillis)));
         }
     }
 
@@ -75,7 +86,7 @@ final class Logbook {
         Page page = found == null ? null : Json.decode(found.body(), Page.class).orElse(null);
         for (Entry entry : page == null ? List.<Entry>of() : page.entries()) {
             logged.put(entry.tag(), entry.stoodMillis());
-            watch.of(entry.box()).wasSeen(new ETag(entry.tag()), now.minus(Duration.ofMillis(entry.stoodMillis())));
+            watch.of(entry.box()).recall(entry.asOf(now, watch.storeNow()));
         }
         List<Entry> entries = entries();
         long worthAWrite = Timings.PULSE.toMillis() / 2;
@@ -94,7 +105,11 @@ final class Logbook {
             Silence silence = sighting.silence;
             Duration stood = silence == null ? Duration.ZERO : now.since(silence.since());
             if (silence != null && !Beat.signalsSeal(sighting.signal) && stood.compareTo(WORTH_NOTING) > 0) {
-                entries.add(new Entry(sighting.box, silence.tag().value(), stood.toMillis()));
+                entries.add(new Entry(
+                        sighting.box,
+                        silence.tag().value(),
+                        stood.toMillis(),
+                        silence.age().toMillis()));
             }
         }
         return entries;

@@ -81,8 +81,11 @@ final class Registrar {
         return rank == 0 || requireNonNull(follower.head()).writes().getLast().equals(lastWrite);
     }
 
-    /** @param rank this warden's, from 0; those behind the first leave it time to act */
-    void review(int rank) {
+    /**
+     * @param rank this warden's, from 0; those behind the first leave it time to act
+     * @param atWork whether it would notice and seal a death, which is what a pulse says
+     */
+    void review(int rank, boolean atWork) {
         Roster roster = follower.roster();
         noteEpoch(roster);
         if (writing || context.now().isBefore(nextWrite.orLater(batchEnds))) {
@@ -99,7 +102,7 @@ final class Registrar {
         RosterHead head = requireNonNull(follower.head());
         if (change.size() > 0) {
             write(head.with(change, context.uniqueId(), watch.storeNow()), change, roster);
-        } else if (follower.age().compareTo(Timings.PULSE.plusSeconds(leading ? 0 : 1 + rank)) >= 0) {
+        } else if (atWork && follower.age().compareTo(Timings.PULSE.plusSeconds(leading ? 0 : 1 + rank)) >= 0) {
             write(head.pulsed(context.uniqueId()), change, roster);
         }
         if (leading) {

@@ -71,7 +71,8 @@ final class Sealer {
         LocalTick now = context.now();
         Beat beat = sighting.isRead() ? sighting.beat() : null;
         Withdrawals.Notice notice = withdrawals.against(sighting.box, beat);
-        if (notice != null && !sighting.isRead() && silence.since().isBefore(notice.noticedBy())) {
+        boolean withdrawn = notice != null && silence.since().isBefore(notice.noticedBy());
+        if (!sighting.isRead() && (withdrawn || sighting.signal == BoxState.EVICTED.signal())) {
             watch.read(sighting); // So that the seal need not wait for it.
             return now.plus(READ_SILENT);
         }
@@ -119,16 +120,15 @@ final class Sealer {
     }
 
     private void seal(Sighting sighting, Beat beat, Duration lease, boolean witnessed) {
-        String cause = beat.state() == BoxState.EVICTED
-                ? "evicted: " + beat.cause()
-                : (witnessed ? "its witness heard nothing for %s" : "silent for its lease of %s")
-                        .formatted(Spans.text(lease));
+        String silence = (witnessed ? "its witness heard nothing for %s" : "silent for its lease of %s")
+                .formatted(Spans.text(lease));
+        Beat sealed = beat.sealed(context.uniqueId(), silence, true);
         watch.rewrite(
                 sighting,
-                beat.sealed(context.uniqueId(), cause, beat.state() != BoxState.EVICTED),
+                sealed,
                 () -> context.report(
                         witnessed ? Event.SEALED_BY_WITNESS : Event.SEALED,
-                        "sealed incarnation %s of %s: %s".formatted(beat.incarnation(), sighting.box, cause)));
+                        "sealed incarnation %s of %s: %s".formatted(beat.incarnation(), sighting.box, sealed.cause())));
     }
 
     /** A member's beat is missing or corrupt, so nothing says which lease it stated. The longest is waited out. */
@@ -146,6 +146,7 @@ final class Sealer {
                     Timings.LONGEST_LEASE.toMillis(),
                     member.admitted(),
                     List.of(),
+                    null,
                     0,
                     0,
                     Beat.Load.NONE,

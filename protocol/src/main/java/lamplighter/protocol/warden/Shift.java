@@ -15,6 +15,8 @@ final class Shift {
     private static final Duration LEADERS_SWEEP = Duration.ofMillis(250);
     private static final Duration BACKUPS_SWEEP = Duration.ofMillis(500);
     private static final Duration DEFERENCE_PER_RANK = Duration.ofMillis(400);
+    private static final Duration STALLED = Duration.ofSeconds(4);
+    private static final Duration NOTE_EVERY = Duration.ofSeconds(1);
     /** News that arrives together is judged together. */
     private static final Duration GATHER = Duration.ofMillis(3);
 
@@ -24,10 +26,12 @@ final class Shift {
     private final Watch watch;
     private final Sealer sealer;
     private final Registrar registrar;
-    private final Glance glance;
+    private final Recollection recollection;
+    private final Grace grace;
     private final Logbook logbook;
     private int rank;
-    private boolean swept;
+    private LocalTick sweptAt = LocalTick.LONG_AGO;
+    private LocalTick notedAt = LocalTick.LONG_AGO;
     private boolean reviewQueued;
     private Scheduler.Timer alarm = Scheduler.Timer.NONE;
 
@@ -36,13 +40,14 @@ final class Shift {
             RosterFollower follower,
             String self,
             Grace grace,
-            Glance glance,
+            Recollection recollection,
             Withdrawals withdrawals,
             BooleanSupplier edgesExist) {
         scope = new Scope(outer);
         context = scope.context();
         this.follower = follower;
-        this.glance = glance;
+        this.recollection = recollection;
+        this.grace = grace;
         watch = new Watch(context, follower, this::reviewSoon);
         sealer = new Sealer(context, watch, grace, withdrawals, self);
         registrar = new Registrar(scope, follower, watch, edgesExist, this::reviewSoon);
@@ -70,15 +75,34 @@ final class Shift {
         return registrar.leads(rank);
     }
 
+    private boolean hasSwept() {
+        return !sweptAt.equals(LocalTick.LONG_AGO);
+    }
+
+    /**
+     * A warden that cannot list, read or seal, or earn its grace, must not keep the others away with its pulse. Under a
+     * throttle they would do no better, and would add to the load.
+     */
+    private boolean isAtWork() {
+        boolean stalled = context.elapsed(sweptAt, STALLED)
+                || context.elapsed(grace.lastLanded(), STALLED)
+                || watch.isStalledFor(STALLED);
+        return !stalled || context.climate().throttling(context.now());
+    }
+
     private void sweep() {
         LocalTick began = context.now();
         follower.poll();
         watch.sweep(() -> {
-            if (!swept) {
-                glance.tell(watch);
+            if (!hasSwept()) {
+                recollection.tell(watch);
+            }
+            if (context.elapsed(notedAt, NOTE_EVERY)) {
+                notedAt = context.now();
+                recollection.learnFrom(watch);
             }
             logbook.compare();
-            swept = true;
+            sweptAt = context.now();
             if (leads()) {
                 Collector.collect(context, watch);
             }
@@ -92,8 +116,8 @@ final class Shift {
         LocalTick next = sealer.review(follower.roster().timings(), deference);
         alarm.cancel();
         alarm = context.at(next, this::reviewSoon);
-        if (swept) {
-            registrar.review(rank);
+        if (hasSwept()) {
+            registrar.review(rank, isAtWork());
         }
     }
 }

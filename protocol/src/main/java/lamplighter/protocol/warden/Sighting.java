@@ -1,7 +1,12 @@
 package lamplighter.protocol.warden;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.membership.Silence;
 import lamplighter.protocol.roster.Owner;
@@ -17,8 +22,9 @@ final class Sighting {
      * @param beat null if the key was missing or corrupt
      * @param tag null if it was missing
      * @param epoch the roster's when the read began; it says nothing of members admitted later (rule 8)
+     * @param seemsSince when that version was written, if its stamp is to be believed
      */
-    record Read(@Nullable Beat beat, @Nullable ETag tag, long epoch, LocalTick at) {}
+    record Read(@Nullable Beat beat, @Nullable ETag tag, long epoch, LocalTick at, LocalTick seemsSince) {}
 
     /** The signal of a key that is not there. */
     static final int ABSENT = -1;
@@ -44,23 +50,46 @@ final class Sighting {
 
     LocalTick displacedSince = LocalTick.LONG_AGO;
 
+    /** Watches of other versions. An evicted beat goes on with that of the version which it barred. */
+    private final Map<ETag, Silence> others = new HashMap<>();
+
+    private @Nullable ETag barred;
+
     Sighting(String box, LocalTick now) {
         this.box = box;
         signalSince = now;
     }
 
     void saw(ETag tag, StoreTime stamped, StoreTime storeNow, int newSignal, LocalTick now) {
-        silence = silence != null && silence.tag().equals(tag)
-                ? silence.at(storeNow)
-                : Silence.first(tag, stamped, storeNow, now);
+        if (silence != null && silence.tag().equals(tag)) {
+            silence = silence.at(storeNow);
+        } else {
+            if (newSignal != BoxState.EVICTED.signal()) {
+                others.clear();
+            } else if (silence != null) {
+                others.merge(silence.tag(), silence, Silence::continuing);
+            }
+            barred = null;
+            silence = Silence.first(tag, stamped, storeNow, now);
+        }
         signals(newSignal, now);
     }
 
-    /** Someone saw this version earlier than we did. */
-    void wasSeen(ETag tag, LocalTick then) {
-        if (silence != null && silence.tag().equals(tag)) {
-            silence = silence.watchedSince(then);
+    /** Takes over an earlier watch, this node's or another's, if it was of the beat that still stands. */
+    void recall(Silence earlier) {
+        if (silence != null
+                && (silence.tag().equals(earlier.tag()) || earlier.tag().equals(barred))) {
+            silence = silence.continuing(earlier);
+        } else if (signal == BoxState.EVICTED.signal()) {
+            others.put(earlier.tag(), earlier);
         }
+    }
+
+    /** The version just seen is an eviction, written over this one. */
+    void bars(Silence lastBeat) {
+        barred = lastBeat.tag();
+        recall(lastBeat);
+        recall(others.getOrDefault(lastBeat.tag(), lastBeat));
     }
 
     void sawNothing(LocalTick now) {
@@ -72,6 +101,13 @@ final class Sighting {
     @Nullable
     Beat beat() {
         return read == null ? null : read.beat();
+    }
+
+    /** Since when the body last read seems to have stood, by the stamps. */
+    LocalTick readSeemsSince(LocalTick now) {
+        return silence != null && isRead()
+                ? silence.seemsSince(now)
+                : requireNonNull(read).seemsSince();
     }
 
     /** Whether the last read was of the version last seen. */

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.ETag;
@@ -34,7 +35,9 @@ final class Watch {
     private final Map<String, Member> members = new HashMap<>();
     private long indexedEpoch;
     private StoreTime storeNow = new StoreTime(0);
-    private int calls;
+
+    /** When each call under way began, oldest first. */
+    private final SequencedMap<String, LocalTick> calls = new LinkedHashMap<>();
 
     /** @param learnt runs after each page, read and write */
     Watch(Context context, RosterFollower follower, Runnable learnt) {
@@ -75,6 +78,11 @@ final class Watch {
         // The stamp speaks for a warden that has only just begun to watch.
         return silence != null
                 && (context.elapsed(silence.since(), due) || silence.age().compareTo(due.plusSeconds(2)) > 0);
+    }
+
+    /** Whether a read or a write of a beat has gone unanswered for so long. */
+    boolean isStalledFor(Duration span) {
+        return !calls.isEmpty() && context.elapsed(calls.firstEntry().getValue(), span);
     }
 
     void sweep(Runnable done) {
@@ -119,7 +127,7 @@ final class Watch {
                 case Pursuit.Landed(ETag tag, StoreTime at) -> {
                     sighting.asOf = context.now();
                     sighting.saw(tag, at, at, next.signal(), context.now());
-                    sighting.read = new Sighting.Read(next, tag, epoch, context.now());
+                    sighting.read = new Sighting.Read(next, tag, epoch, context.now(), context.now());
                     landed.run();
                 }
                 case Pursuit.Lost lost -> {
@@ -139,18 +147,32 @@ final class Watch {
         sighting.asOf = now;
         if (found == null) {
             sighting.sawNothing(now);
-            sighting.read = new Sighting.Read(null, null, epoch, now);
+            sighting.read = new Sighting.Read(null, null, epoch, now, now);
         } else {
             storeNow = found.now();
             sighting.saw(found.tag(), found.modified(), storeNow, Beat.signalOfSize(found.body().length), now);
             Beat beat = Beat.decode(found.body())
                     .filter(read -> read.profile().box().equals(sighting.box))
                     .orElse(null);
-            sighting.read = new Sighting.Read(beat, found.tag(), epoch, now);
+            sighting.read = new Sighting.Read(
+                    beat,
+                    found.tag(),
+                    epoch,
+                    now,
+                    requireNonNull(sighting.silence).seemsSince(now));
             if (beat != null) {
-                sighting.wasSeen(found.tag(), follower.landmarks().writtenBy(beat.sent(), found, now));
+                Beat.Version barred = beat.barred();
+                sighting.recall(dated(beat, found.tag(), found.modified(), now));
+                if (barred != null) {
+                    sighting.bars(dated(beat, new ETag(barred.tag()), barred.stamped(), now));
+                }
             }
         }
+    }
+
+    private Silence dated(Beat beat, ETag tag, StoreTime stamped, LocalTick now) {
+        return Silence.first(tag, stamped, storeNow, now)
+                .watchedSince(follower.landmarks().writtenBy(beat.sent(), stamped, storeNow, now));
     }
 
     private void noteAbsences(LocalTick sweepBegan, LocalTick now) {
@@ -165,17 +187,17 @@ final class Watch {
     }
 
     private boolean begin(Sighting sighting) {
-        if (sighting.busy || calls >= MOST_CALLS) {
+        if (sighting.busy || calls.size() >= MOST_CALLS) {
             return false;
         }
         sighting.busy = true;
-        calls++;
+        calls.put(sighting.box, context.now());
         return true;
     }
 
     private void end(Sighting sighting) {
         sighting.busy = false;
-        calls--;
+        calls.remove(sighting.box);
         learnt.run();
     }
 }

@@ -60,7 +60,7 @@ final class DeathKnownIn45 extends Checker {
     }
 
     private boolean isKnownToAll(Admitted silent) {
-        long silence = now() - silent.life.silentSince();
+        long silence = now() - silent.life.lastBeatAt();
         if (silence < DEADLINE) {
             return false;
         }
@@ -76,7 +76,7 @@ final class DeathKnownIn45 extends Checker {
                 long inTouch = now() - box.inTouchSince();
                 if (inTouch >= AFTER_RETURN
                         && now() - ledger.firstBeatOf(box.agent()) >= DEADLINE
-                        && (inTouch >= afterAWatch || canDate(box, silent.life.silentSince()))) {
+                        && (inTouch >= afterAWatch || canDate(box, silent.life.lastBeatAt()))) {
                     missed.accept(
                             broken("%s counts %s as alive %s s after its last beat, and %s s after reaching the bucket"
                                     .formatted(box, silent.life, seconds(silence), seconds(inTouch))));

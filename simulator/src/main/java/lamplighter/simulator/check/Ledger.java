@@ -158,8 +158,6 @@ public final class Ledger implements Shelf.Watcher, Observer {
             life.seal(writer != life.agent().machine().uplink());
         } else if (life != null && after.verdict() == null) {
             life.beat(after, now);
-        } else if (life != null) {
-            life.evict(now);
         }
     }
 

@@ -10,7 +10,6 @@ public final class Life {
     private final long bornAt;
     private Beat lastBeat;
     private long lastBeatAt;
-    private long rewrittenAt;
     private long statedUntil;
     private boolean sealed;
     private boolean sealedByOthers;
@@ -37,11 +36,6 @@ public final class Life {
 
     public long lastBeatAt() {
         return lastBeatAt;
-    }
-
-    /** Where the deadlines count from: its last stored beat, or an eviction, which stores that beat again. */
-    long silentSince() {
-        return rewrittenAt;
     }
 
     /** The least time for which its last beat must stand before a seal. */
@@ -77,12 +71,7 @@ public final class Life {
     void beat(Beat beat, long now) {
         lastBeat = beat;
         lastBeatAt = now;
-        rewrittenAt = now;
         statedUntil = Math.max(statedUntil, now + shortestLease());
-    }
-
-    void evict(long now) {
-        rewrittenAt = now;
     }
 
     void seal(boolean byOthers) {

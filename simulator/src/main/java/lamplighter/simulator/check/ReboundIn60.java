@@ -64,7 +64,7 @@ final class ReboundIn60 extends Checker {
         }
         for (int slot = 0; slot < Math.min(owners.length, ledger.roster().slots()); slot++) {
             Life owner = owners[slot];
-            if (changedAt[slot] <= overdue && (owner == null || owner.silentSince() <= overdue)) {
+            if (changedAt[slot] <= overdue && (owner == null || owner.lastBeatAt() <= overdue)) {
                 demandRebinding(slot, overdue);
                 return;
             }
@@ -78,7 +78,7 @@ final class ReboundIn60 extends Checker {
                     && ledger.firstBeatOf(box.agent()) <= overdue
                     && !ledger.roster().drained().contains(box.name())
                     && lastDrained.getOrDefault(box.name(), 0L) <= overdue) {
-                long since = Math.max(changedAt[slot], owner == null ? 0 : owner.silentSince());
+                long since = Math.max(changedAt[slot], owner == null ? 0 : owner.lastBeatAt());
                 missed.accept(
                         broken("slot %d, last held by %s, has been an orphan for %s s, though %s could have taken it"
                                 .formatted(slot, owner, seconds(now() - since), box)));

@@ -11,6 +11,7 @@ import lamplighter.protocol.operator.Assignment;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
+import lamplighter.simulator.fleet.Yard;
 import org.junit.jupiter.api.Test;
 
 /** A store that has lost data stops the serving that depends on it, until {@code recover}. */
@@ -94,6 +95,23 @@ class DamageTest extends Incident {
 
         assertThat(runUntil(() -> !yard.operator().isRecovering())).isLessThan(30);
         assertThat(count(Command.Exit.COMMAND_REFUSED)).isOne();
+        everythingIsServed();
+    }
+
+    @Test
+    void anEdgeFollowsASecondRecoveryThoughTheStoresClockHasSteppedBack() {
+        open(3, 1);
+        yard.operator().recover(_ -> {});
+        everythingIsServed();
+        yard.store().shelf().stepClock(seconds(-600));
+        complete(yard.operator().add(List.of(new Assignment(Yard.hostname(1), null)), false));
+        for (int change = 0; change < 10; change++) { // The catalog's version outruns the roster's revision.
+            complete(yard.operator().add(List.of(new Assignment("more-" + change + ".example", SHOP)), false));
+        }
+        runFor(2);
+
+        yard.operator().recover(_ -> {});
+
         everythingIsServed();
     }
 }

@@ -3,12 +3,16 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Assignment;
 import lamplighter.simulator.check.Life;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Yard;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What campaigns have found, cut down to the faults that matter. The deadline checkers do most of the asserting. */
 class FoundBySeedsTest extends Incident {
@@ -79,5 +83,125 @@ class FoundBySeedsTest extends Incident {
         runUntil(() -> !serves(box));
 
         assertThat(runUntilShopLeaves(box)).isLessThan(45);
+    }
+
+    @Test
+    void evictingADeadBoxDoesNotStartItsLeaseAgain() {
+        open(6, 0, 6, lease(20));
+        BoxMachine dead = bystanders().getFirst();
+        Life life = lifeOf(dead);
+
+        dead.powerOff();
+        runFor(12);
+        yard.store().shelf().stepClock(seconds(-100));
+        complete(yard.operator().evict(dead.name()));
+
+        assertThat(isMember(life)).isFalse();
+        assertThat(secondsSince(life.lastBeatAt())).isLessThan(24);
+    }
+
+    @Test
+    void anEvictionIsTheCauseOfDeathThoughNoWardenSawIt() {
+        open(6, 0);
+        BoxMachine box = bystanders().getFirst();
+        Life life = lifeOf(box);
+        wardens().forEach(warden -> warden.uplink().delayReplies("list ", LOST, seconds(4)));
+
+        complete(yard.operator().evict(box.name()));
+
+        assertThat(ledger.roster().departure(life.incarnation()).cause()).isEqualTo("evicted by an operator");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"list ", "get beats/"})
+    void wardensThatCannotDoTheirWorkDoNotKeepOthersFromIt(String lostReplies) {
+        open(8, 0);
+        BoxMachine dead = bystanders().getFirst();
+        Life life = lifeOf(dead);
+        wardens().forEach(warden -> warden.uplink().delayReplies(lostReplies, LOST, FOR_GOOD));
+
+        dead.powerOff();
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(30);
+    }
+
+    @Test
+    void wardensThatDieAfterOnePulseDoNotCostAnElection() {
+        open(8, 0);
+        BoxMachine dead = bystanders().getFirst();
+        Life life = lifeOf(dead);
+        dead.powerOff();
+        yard.store().goAway(seconds(60), false);
+        runFor(63);
+
+        wardens().forEach(Machine::powerOff);
+
+        assertThat(isMember(life)).isTrue();
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(6);
+    }
+
+    @Test
+    void aSurvivorKeepsItsWatchFromOneIncarnationToTheNext() {
+        open(4, 0, 4, lease(20));
+        BoxMachine survivor = wardens().getFirst();
+        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        allBut(survivor).forEach(Machine::powerOff);
+        yard.store().shelf().stepClock(seconds(-600));
+
+        for (int eviction = 0; eviction < 4; eviction++) {
+            runFor(5);
+            yard.operator().evict(survivor.name());
+        }
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(10);
+    }
+
+    @Test
+    void aSurvivorThatWakesAfterAStepBackOfTheStoresClockTakesOverAtOnce() {
+        open(5, 0);
+        BoxMachine survivor = bystanders().getFirst();
+        survivor.pause(seconds(40));
+        runFor(4);
+        allBut(survivor).forEach(Machine::powerOff);
+        yard.store().shelf().stepClock(seconds(-600));
+        runFor(36);
+        long before = count(Event.WARDEN_ON_DUTY);
+
+        assertThat(runUntil(() -> count(Event.WARDEN_ON_DUTY) > before)).isLessThan(2);
+    }
+
+    @Test
+    void aJoinerThatNeverHearsOfItsAdmissionLosesWhatItWasGiven() {
+        open(3, 0, 12, Settings.DEFAULT);
+        BoxMachine joiner = yard.addBox(owner().pool(), 3);
+        runUntil(() -> lifeOf(joiner) != null);
+        joiner.uplink().delayReplies("get roster", LOST, FOR_GOOD);
+        runUntil(() -> isMember(lifeOf(joiner)));
+
+        owner().kill();
+        runFor(20);
+
+        assertThat(allBut(joiner).stream()
+                        .mapToInt(box -> box.agent().wouldServe().size())
+                        .sum())
+                .isEqualTo(12);
+    }
+
+    @Test
+    void aJoinerThatDiedUnadmittedIsNotAdmittedOnItsSuccessorsBeat() {
+        open(3, 0);
+        yard.boxes().forEach(box -> box.uplink().cut(seconds(50)));
+        BoxMachine joiner = yard.addBox(owner().pool(), 1);
+        runUntil(() -> lifeOf(joiner) != null);
+        Life life = lifeOf(joiner);
+        joiner.powerOff();
+        runUntil(life::isSealed);
+        runFor(5);
+
+        joiner.start();
+        runFor(10);
+
+        assertThat(isMember(life)).isFalse();
+        assertThat(ledger.roster().departure(life.incarnation())).isNull();
     }
 }
