@@ -85,7 +85,6 @@ means a collection about hourly, and every five hours at a million hostnames (ar
 
 ## What is left
 
-- A binding keeps the name of each app that was deleted in its slot.
 - With `slots` above 16,384, a slot opened after a collection is protected only by the writer's floor, which the first release does not set.
 - The last 512 to 2,048 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
 - The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param catalog requests routed by an older version of the catalog are refused (rule 10)
  * @param order what an operator wants done at the next claim
  * @param cause why it last changed hands, and {@code since} when
- * @param purged for each deleted app, the catalog version of its deletion, so that no purge is ever repeated
+ * @param purged for each app deleted lately, the catalog version of its deletion, so that a rival deletion does not purge
+ *     it again
  */
 public record Binding(
         int slot,
@@ -40,6 +41,9 @@ public record Binding(
 
     public static final String PREFIX = "apps/";
     public static final int MAX_STATE_BYTES = 4096;
+
+    /** A deletion checks the catalog before it orders a purge, so only those that are still running need an entry. */
+    private static final int PURGES_KEPT = 32;
 
     /**
      * An operator's request. The owner answers it with a handover, so operators never take a binding (rule 9).
@@ -98,7 +102,11 @@ public record Binding(
         Order due = order == null ? new Order(0, 0, new TreeMap<>()) : order;
         var kept = new TreeMap<>(states);
         kept.keySet().removeAll(due.purge().keySet());
-        var gone = new TreeMap<>(purged);
+        var gone = new TreeMap<String, Long>();
+        purged.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(PURGES_KEPT)
+                .forEach(app -> gone.put(app.getKey(), app.getValue()));
         gone.putAll(due.purge());
         long next = Math.max(generation, Math.max(floor, due.floor())) + 1;
         return new Binding(
