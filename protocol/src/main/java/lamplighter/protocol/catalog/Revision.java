@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next version of the catalog, worked out but not yet written.
@@ -55,14 +57,12 @@ public final class Revision {
         log.addAll(changed);
 
         overflowed = log.size() > MAX_LOG || !dropped.isEmpty();
-        int excess = Math.max(0, log.size() - USUAL_LOG);
-        int leaving = overflowed ? excess : hurried ? 0 : Math.min(excess, 2 * changed.size());
+        int leaving = overflowed ? excess(log.size()) : hurried ? 0 : usuallyLeaving(log.size(), changed.size());
         var pages = new TreeMap<Integer, PageRef>();
         base.pages().forEach(page -> pages.put(page.number(), page));
         for (Row row : log.subList(0, leaving)) {
             for (int number : PageRef.of(row)) {
-                PageRef page = pages.get(number);
-                if (page == null || page.version() < row.version()) {
+                if (lacks(pages.get(number), row)) {
                     pages.put(number, new PageRef(number, version, write));
                     changedByFoldedPage.put(number, new ArrayList<>());
                 }
@@ -96,6 +96,25 @@ public final class Revision {
                 dropped.isEmpty() ? Math.max(base.since(), left) : version,
                 log.subList(leaving, log.size()),
                 0);
+    }
+
+    /** The pages that a change of that many rows is likely to fold, so that they can be read before it is known. */
+    public static IntStream likelyFolded(CatalogHead base, int rows) {
+        return base.log().stream()
+                .limit(usuallyLeaving(base.log().size() + rows, rows))
+                .flatMapToInt(row -> IntStream.of(PageRef.of(row)).filter(number -> lacks(base.page(number), row)));
+    }
+
+    private static int excess(int logged) {
+        return Math.max(0, logged - USUAL_LOG);
+    }
+
+    private static int usuallyLeaving(int logged, int changed) {
+        return Math.min(excess(logged), 2 * changed);
+    }
+
+    private static boolean lacks(@Nullable PageRef page, Row row) {
+        return page == null || page.version() < row.version();
     }
 
     /** To be written once the folded pages are. */

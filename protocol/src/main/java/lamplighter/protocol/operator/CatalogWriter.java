@@ -7,15 +7,18 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.time.LocalTick;
@@ -39,12 +42,15 @@ final class CatalogWriter {
 
     private static final Duration LONGEST_RESERVATION = Duration.ofSeconds(60);
     private static final Duration RESERVED_POLL = Duration.ofMillis(200);
+    private static final Duration STREAM_GAP = Duration.ofSeconds(1);
 
     private final Context outer;
     private final PageSweeper sweeper;
     private Session session;
     private List<Job<?>> waiting = new ArrayList<>();
     private boolean committing;
+    private @Nullable CatalogHead written;
+    private LocalTick writtenAt = LocalTick.LONG_AGO;
 
     private static final class Job<T> {
         final Collection<String> names;
@@ -112,6 +118,7 @@ final class CatalogWriter {
                 jobs, names, (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
         if (session.isOver()) {
             session = new Session(outer);
+            written = null;
         }
         var _ = session.run(_ -> attempt(batch, 0, "", null)).whenComplete((_, failure) -> {
             for (Job<?> job : jobs) {
@@ -128,40 +135,67 @@ final class CatalogWriter {
 
     /** @param reservation the write that reserved the head for this batch, if any */
     private CompletableFuture<Void> attempt(Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
-        return session.catalog(IntStream.empty())
-                .thenCompose(catalog -> unreserved(catalog, reservation, outer.now()))
-                .thenCompose(catalog -> session.catalogs().pages(catalog, Draft.pagesOf(batch.names()), earlier))
-                .thenCompose(base -> {
-                    var draft = new Draft(base, batch.names());
-                    batch.jobs().forEach(job -> job.apply(draft));
-                    List<Row> changed = draft.changed();
-                    if (changed.isEmpty()
-                            && draft.dropped().isEmpty()
-                            && draft.totals().equals(Revision.Totals.of(base.head()))) {
-                        return Futures.done();
-                    }
-                    var revision = new Revision(
-                            base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
-                    // A small change overflows the log only after rivals have filled it.
-                    boolean hasRivals =
-                            losses > 0 || changed.size() < base.head().log().size();
-                    boolean likelyToLose = losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals);
-                    if (likelyToLose && !base.head().writes().getLast().equals(reservation)) {
-                        return reserve(timeFor(revision, changed.size(), losses))
-                                .thenCompose(write -> attempt(batch, losses, write, base));
-                    }
-                    return prepareSlots(changed, batch.progress())
-                            .thenCompose(_ -> commit(batch, losses, base, revision));
-                });
+        return read(batch, losses > 0, reservation, earlier).thenCompose(base -> {
+            var draft = new Draft(base, batch.names());
+            batch.jobs().forEach(job -> job.apply(draft));
+            List<Row> changed = draft.changed();
+            if (changed.isEmpty()
+                    && draft.dropped().isEmpty()
+                    && draft.totals().equals(Revision.Totals.of(base.head()))) {
+                return Futures.done();
+            }
+            var revision =
+                    new Revision(base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
+            // A small change overflows the log only after rivals have filled it.
+            boolean hasRivals = losses > 0 || changed.size() < base.head().log().size();
+            boolean likelyToLose = losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals);
+            if (likelyToLose && !base.head().writes().getLast().equals(reservation)) {
+                return reserve(timeFor(revision, changed.size(), losses))
+                        .thenCompose(write -> attempt(batch, losses, write, base));
+            }
+            return commit(batch, losses, base, revision, prepareSlots(changed, batch.progress()));
+        });
     }
 
-    private CompletableFuture<Void> commit(Batch batch, int losses, Catalog base, Revision revision) {
-        return new Commit(session, batch.progress()).write(base, revision).thenCompose(landed -> {
-            if (!revision.folded().isEmpty()) {
-                var _ = sweeper.sweepSoon(session);
-            }
-            return landed ? Futures.done() : attempt(batch, losses + 1, "", base);
-        });
+    /**
+     * Reads the roster, the head and the pages side by side, because each round trip of a commit is paid twice by an
+     * edit that waits behind it. In a stream of commits, the head that we have just written says which pages to read.
+     */
+    private CompletableFuture<Catalog> read(
+            Batch batch, boolean hurried, String reservation, @Nullable Catalog earlier) {
+        CatalogReader reader = session.catalogs();
+        CompletableFuture<@Nullable Catalog> ahead =
+                earlier != null || written == null || outer.elapsed(writtenAt, STREAM_GAP)
+                        ? completedFuture(earlier)
+                        : reader.pages(
+                                new Catalog(written, new ETag(""), Map.of()), pagesFor(batch, written, hurried), null);
+        var read = reader.head()
+                .thenCompose(catalog -> unreserved(catalog, reservation, outer.now()))
+                .thenCompose(catalog -> ahead.thenCompose(
+                        pages -> reader.pages(catalog, pagesFor(batch, catalog.head(), hurried), pages)));
+        return session.roster().thenCompose(_ -> read);
+    }
+
+    private static IntStream pagesFor(Batch batch, CatalogHead head, boolean hurried) {
+        return IntStream.concat(
+                Draft.pagesOf(batch.names()),
+                Revision.likelyFolded(head, hurried ? 0 : batch.names().size() - 1));
+    }
+
+    private CompletableFuture<Void> commit(
+            Batch batch, int losses, Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
+        return new Commit(session, batch.progress())
+                .write(base, revision, slotsReady)
+                .thenCompose(landed -> {
+                    if (landed) {
+                        written = revision.head();
+                        writtenAt = outer.now();
+                    }
+                    if (!revision.folded().isEmpty()) {
+                        var _ = sweeper.sweepSoon(session);
+                    }
+                    return landed ? Futures.done() : attempt(batch, losses + 1, "", base);
+                });
     }
 
     /** Generous, and more so after each loss: a reservation ends with its commit, and runs out only if that is late. */

@@ -18,17 +18,22 @@ import org.jspecify.annotations.Nullable;
 /** Writes one revision of the catalog: its pages first, and then the head that makes them count. */
 record Commit(Session session, Progress progress) {
 
-    /** Whether the revision surely landed. */
-    CompletableFuture<Boolean> write(Catalog base, Revision revision) {
+    /**
+     * Whether the revision surely landed.
+     *
+     * @param slotsReady the head waits for this too, and the pages do not
+     */
+    CompletableFuture<Boolean> write(Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
         return session.catalogs()
                 .pages(base, revision.folded().stream().mapToInt(PageRef::number), null)
                 .thenCompose(loaded -> loaded.tag().equals(base.tag())
-                        ? writePages(loaded, revision).thenCompose(_ -> writeHead(base.tag(), revision.head()))
-                        : completedFuture(false));
+                        ? writePages(loaded, revision).thenApply(_ -> true)
+                        : completedFuture(false))
+                .thenCombine(slotsReady, (current, _) -> current)
+                .thenCompose(current -> current ? writeHead(base.tag(), revision.head()) : completedFuture(false));
     }
 
     CompletableFuture<Void> writePages(Catalog base, Revision revision) {
-
         return session.pacedPages(
                 revision.folded(),
                 "Writing the catalog",

@@ -12,6 +12,7 @@ import lamplighter.protocol.Bench;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.RosterHead;
@@ -98,6 +99,39 @@ class HostChangesTest {
 
         assertThat(desk.state("a4.example")).isEqualTo("kept");
         assertThat(desk.serving("a4.example").state("a0.example")).isNull();
+    }
+
+    @Test
+    void deletedAppsDoNotPileUpInTheirSlot() {
+        var narrow = new Desk(1, 1);
+        narrow.add(Desk.numbered("a", 101));
+        narrow.startBoxes("a");
+
+        for (int i = 0; i < 100; i++) {
+            narrow.bench.await(narrow.changes.deleteApp("a" + i + ".example"));
+        }
+
+        assertThat(narrow.explain("a100.example").binding().purged()).hasSizeLessThan(50);
+    }
+
+    @Test
+    void aCommitInAStreamReadsAllThatItNeedsAtOnce() {
+        desk.add(Desk.numbered("a", 3000));
+        bench.await(desk.changes.tidied());
+        desk.add(Desk.numbered("b", 512));
+        bench.runFor(Duration.ofSeconds(5));
+        desk.add("first.example", null);
+        bench.takeCalls();
+
+        desk.add("second.example", null);
+
+        List<Bench.Call> gets = bench.takeCalls().stream()
+                .filter(call -> call.kind().equals("get"))
+                .toList();
+        assertThat(gets).anyMatch(call -> call.key().startsWith(PageRef.PREFIX));
+        assertThat(gets.getFirst().key())
+                .as("the pages do not wait for the head")
+                .startsWith(PageRef.PREFIX);
     }
 
     @Test
