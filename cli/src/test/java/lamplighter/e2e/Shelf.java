@@ -72,8 +72,18 @@ public final class Shelf implements AutoCloseable {
         } while (outcome instanceof Pursuit.Lost);
     }
 
+    public void create(String key, byte[] body) {
+        call(context -> Futures.write(context, new Write(key, null, body)));
+    }
+
     public void delete(String key) {
         call(context -> Futures.delete(context, key));
+    }
+
+    public void createBucket() {
+        node.createBucket().ifPresent(failure -> {
+            throw new IllegalStateException(failure.reason());
+        });
     }
 
     @Override
