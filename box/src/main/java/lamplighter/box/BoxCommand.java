@@ -16,6 +16,7 @@ import lamplighter.box.apps.StateApi;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.RunnerSettings;
+import lamplighter.box.process.Secrets;
 import lamplighter.node.Signals;
 import lamplighter.transport.net.EventLoops;
 import picocli.CommandLine.Command;
@@ -49,6 +50,7 @@ public final class BoxCommand implements Callable<Integer> {
         CompletableFuture<Void> stop = Signals.stopRequested();
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);
+        runner.ifPresent(_ -> Secrets.hide()); // Only now that the guard has inherited them.
         Agent agent = options.open(traffic, guard, appKind(runner, guard, traffic));
         var _ = guard.lost().thenRun(agent::halt);
 

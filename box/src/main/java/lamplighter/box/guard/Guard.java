@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
+import lamplighter.box.process.Secrets;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Reading;
 import lamplighter.protocol.membership.Beat;
@@ -75,6 +76,7 @@ final class Guard implements Runner.Listener {
 
     private void setUp(@Nullable RunnerSettings runner) {
         if (runner != null) {
+            Secrets.hide();
             var scheduler = context.scheduler();
             apps = new GuardedApps(scheduler, listener -> runner.newRunner(scheduler, listener), this);
             // What looks left over may be a live twin's. If so, it keeps until this agent has a lease.

@@ -1,6 +1,7 @@
 package lamplighter.box.process;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
@@ -25,6 +26,7 @@ final class Linux {
     private static final MethodHandle POLL =
             link("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
+    private static final MethodHandle GETENV = link("getenv", FunctionDescriptor.of(ADDRESS, ADDRESS));
     private static final MethodHandle SYSCALL = link(
             "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
@@ -59,6 +61,22 @@ final class Linux {
         struct.setAtIndex(JAVA_LONG, 0, limit);
         struct.setAtIndex(JAVA_LONG, 1, limit);
         prlimit(pid, struct, MemorySegment.NULL);
+    }
+
+    /** Overwrites the value where the kernel put it, which is what {@code /proc/PID/environ} shows. */
+    @SuppressWarnings("restricted")
+    static void blankVariable(String name) {
+        try (var arena = Arena.ofConfined()) {
+            var value = (MemorySegment) GETENV.invokeExact(arena.allocateFrom(name));
+            if (value.address() != 0) {
+                MemorySegment text = value.reinterpret(Integer.MAX_VALUE);
+                for (long i = 0; text.get(JAVA_BYTE, i) != 0; i++) {
+                    text.set(JAVA_BYTE, i, (byte) '*');
+                }
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     /** An old kernel, or a container's filter, would otherwise leave every app unfrozen without a word. */

@@ -1,5 +1,6 @@
 package lamplighter.e2e.apps;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static lamplighter.e2e.Cluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -93,6 +94,19 @@ class DriverIT {
         edge.served("blog.test");
 
         assertThat(edge.served("shop.test").path("app").asText()).isEqualTo("shop.test");
+    }
+
+    @Test
+    void theKeysOfAgentAndGuardAreNotInTheirVisibleEnvironments() throws IOException {
+        Daemon box = startBox("");
+        edge.served("shop.test");
+
+        for (long pid : List.of(box.process().pid(), guardOf(box).pid())) {
+            assertThat(Path.of("/proc", Long.toString(pid), "environ"))
+                    .content(ISO_8859_1)
+                    .contains("AWS_SECRET_ACCESS_KEY=")
+                    .doesNotContain("devsecret");
+        }
     }
 
     /** The preamble is run in the test's folder before each call of the example driver. */
