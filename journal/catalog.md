@@ -62,6 +62,22 @@ a second saw them pile up, to over a minute each. Now a loser folds nothing and 
 attempt is little more than a read and a write. The writer that would pass that bound reserves, and folds for everybody.
 At the same rate, 60 commands against 40,000 hostnames then took 1.4 to 3.0 s each, JVM start included, at a lower machine load.
 
+## From a new hostname to its first request
+
+A commit made up to seven round trips in a row: head and roster, name pages, a new slot, the roster, the pages to fold, their
+writes, the head. Each waits for the slowest of dozens of calls, and an edit that queues behind a commit pays for two commits. Now all
+reads go out together, guessed from the head that was just written, and slots are prepared beside the pages: three in a row.
+
+2,000 `PUT`s at 45 a second to one edge, with 20,000 hostnames, three boxes and the reference store, on a shared machine at a
+load average of 39 to 60. Seconds at p50 / p99:
+
+| | to the commit | until that edge serves it | until another edge does |
+|---|---|---|---|
+| Before (2 runs) | 0.54–0.59 / 1.42–1.53 | 0.60–0.65 / 1.47–1.62 | 0.74–0.81 / 1.62–1.70 |
+| After (1 run) | 0.40 / 1.00 | 0.46 / 1.07 | 0.62 / 1.33 |
+
+A lone `hosts import` took 1.1 to 1.2 s to its first request at the median, before and after.
+
 ## A move that is never a 404
 
 Rule 10 takes a hostname from its old app before the new one gets it, so two commits are unavoidable. Between them the name was
