@@ -37,12 +37,19 @@ final class Edge implements AutoCloseable {
     private volatile boolean draining;
 
     /** @param writer where the API's changes to the catalog run */
-    Edge(String name, String pool, Node node, Context writer, ProxyOptions options, AdminServer admin) {
+    Edge(
+            String name,
+            String pool,
+            Identity identity,
+            Node node,
+            Context writer,
+            ProxyOptions options,
+            AdminServer admin) {
         this.node = node;
-        var identity = Identity.generate();
         var profile = new EdgeProfile(name, pool, identity.fingerprint());
         Context context = node.context();
         router = new Router(context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), this::abandon);
+        context.scheduler().execute(router::preload);
         var view = new RouterView(router);
         proxyLoops = EventLoops.create("proxy", options.threads());
         var proxy = new Proxy(view, options.trusted(), options.waitingRoom(), node.metrics());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
 import lamplighter.node.Durations;
@@ -17,6 +18,7 @@ import lamplighter.node.admin.AdminOptions;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.s3.S3Config;
+import lamplighter.transport.tls.Identity;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,6 +83,7 @@ public final class EdgeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         logs.install(skew.clock());
+        var identity = CompletableFuture.supplyAsync(Identity::generate);
         var log = System.getLogger(EdgeCommand.class.getName());
         var stop = Signals.stopRequested();
         S3Config config = bucket.config();
@@ -88,7 +91,7 @@ public final class EdgeCommand implements Callable<Integer> {
                 var _ = new HeapTrimmer();
                 var node = new Node(Role.EDGE, name, config, skew.clock());
                 var writer = new Node(Role.CLI, name, config, skew.clock());
-                var edge = new Edge(name, pool, node, writer.context(), proxy, admin)) {
+                var edge = new Edge(name, pool, identity.join(), node, writer.context(), proxy, admin)) {
             HostPort adminAddress = admin.start();
             var address =
                     new HostPort(listen.host(), edge.start(listen.resolve()).getPort());

@@ -21,8 +21,12 @@ public final class EdgeDirectory {
 
     private static final int MOST_EDGES = 256;
     private static final int MOST_WAITING = 1024;
-    /** Strangers can make a box read the directory this often, and no more. */
+    /** Strangers can make a box read the directory this often in the long run, and no more. */
     private static final Duration READ_GAP = Duration.ofSeconds(1);
+    /** Edges that start together publish one after another, so a box may get this far ahead of that pace. */
+    private static final Duration BURST = READ_GAP.multipliedBy(2);
+
+    private static final Duration GAP_IN_BURST = Duration.ofMillis(200);
 
     /** The stored object, oldest edge first. */
     public record Listing(String write, List<EdgeProfile> edges) {
@@ -37,6 +41,7 @@ public final class EdgeDirectory {
     private List<EdgeProfile> known = List.of();
     private List<Question> waiting = new ArrayList<>();
     private LocalTick readAt = LocalTick.LONG_AGO;
+    private LocalTick paidUntil = LocalTick.LONG_AGO;
     private boolean reading;
 
     public EdgeDirectory(Context context) {
@@ -95,10 +100,11 @@ public final class EdgeDirectory {
             return;
         }
         reading = true;
-        context.at(readAt.plus(READ_GAP), () -> {
+        context.at(readAt.plus(GAP_IN_BURST).orLater(paidUntil.minus(BURST)), () -> {
             List<Question> asked = waiting;
             waiting = new ArrayList<>();
             readAt = context.now();
+            paidUntil = paidUntil.orLater(readAt).plus(READ_GAP);
             Reading.object(context, KEY, found -> {
                 known = edgesIn(found);
                 reading = false;

@@ -54,6 +54,7 @@ public final class Router {
     private final Waiters waiters;
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     private volatile boolean published;
+    private boolean started;
     private boolean publishing;
     private boolean reviewQueued;
 
@@ -79,8 +80,18 @@ public final class Router {
         waiters = new Waiters(context, this::route);
     }
 
-    public void start() {
+    /** Begins to read the catalog and the roster, but tells nobody of this edge. It shortens a later {@link #start}. */
+    public void preload() {
         catalog.start();
+        follower.poll();
+    }
+
+    public void start() {
+        started = true;
+        catalog.start();
+        if (roster().epoch() > Roster.EMPTY.epoch()) {
+            rosterChanged();
+        }
         poll();
         tick();
     }
@@ -234,7 +245,7 @@ public final class Router {
         } else if (published) {
             fleet.follow(roster());
             demand.passOn(roster());
-        } else if (!publishing) {
+        } else if (started && !publishing) {
             publishing = true;
             publish();
         }

@@ -1,6 +1,7 @@
 package lamplighter.transport.link;
 
 import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.link.Link;
@@ -17,18 +18,22 @@ import lamplighter.transport.tls.MutualTls;
 public final class TlsLinks implements Links {
     private final EventLoopGroup group;
     private final Executor protocol;
-    private final MutualTls tls;
+    private final CompletableFuture<MutualTls> tls;
 
     public TlsLinks(EventLoopGroup group, Executor protocol, Identity own) {
         this.group = group;
         this.protocol = protocol;
-        tls = MutualTls.client(own, MutualTls.LINK);
+        // Loading the native library takes a good part of an edge's start, which need not wait for it here.
+        tls = CompletableFuture.supplyAsync(() -> MutualTls.client(own, MutualTls.LINK), group);
     }
 
     @Override
     public Link<ToBox> open(Member member, LinkListener<ToEdge> listener) {
         Profile box = member.profile();
         return LinkChannel.open(
-                group.next(), protocol, loop -> Sockets.dialPinned(loop, box.address(), tls, box.key()), listener);
+                group.next(),
+                protocol,
+                loop -> Sockets.dialPinned(loop, box.address(), tls.join(), box.key()),
+                listener);
     }
 }

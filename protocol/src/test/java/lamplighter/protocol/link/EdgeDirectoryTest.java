@@ -1,0 +1,55 @@
+package lamplighter.protocol.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.Bench;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.time.LocalTick;
+import org.junit.jupiter.api.Test;
+
+class EdgeDirectoryTest {
+    private final Bench bench = new Bench(1);
+    private final Context box = bench.context("box");
+    private final EdgeDirectory directory = new EdgeDirectory(box);
+
+    private boolean check(String key) {
+        var verdict = new CompletableFuture<Boolean>();
+        directory.check(key, verdict::complete);
+        return bench.await(verdict);
+    }
+
+    private List<LocalTick> boxReads() {
+        return bench.takeCalls().stream()
+                .filter(call -> call.machine().equals("box"))
+                .map(Bench.Call::at)
+                .toList();
+    }
+
+    @Test
+    void edgesThatStartTogetherDoNotWaitASecondEach() {
+        List<LocalTick> reads = new ArrayList<>();
+        for (String name : List.of("a", "b", "c")) {
+            var published = new CompletableFuture<Boolean>();
+            EdgeDirectory.publish(
+                    bench.context(name), new EdgeProfile(name, "p", "key-" + name), () -> published.complete(true));
+            bench.await(published);
+            assertThat(check("key-" + name)).isTrue();
+            reads.addAll(boxReads());
+        }
+        assertThat(reads).hasSize(3);
+        assertThat(reads.getLast().since(reads.getFirst())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void strangersCostOneReadASecond() {
+        LocalTick end = box.now().plus(Duration.ofMinutes(1));
+        while (box.now().isBefore(end)) {
+            assertThat(check("stranger")).isFalse();
+        }
+        assertThat(boxReads()).hasSizeBetween(60, 64);
+    }
+}
