@@ -126,6 +126,11 @@ public final class DrillCommand implements Callable<Integer> {
         if (appCommand != null && layout.boxesPerProcess() > 1) {
             throw new BadInput("real apps need a process for each box: use fewer boxes, or --boxes-per-process 1");
         }
+        if (layout.leastBytes() > Layout.machineBytes()) {
+            throw new BadInput(
+                    "the boxes need over %d GiB of memory, and this machine has %d: use fewer, or another --boxes-per-process"
+                            .formatted(layout.leastBytes() >> 30, Layout.machineBytes() >> 30));
+        }
         return layout;
     }
 

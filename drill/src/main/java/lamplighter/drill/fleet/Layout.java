@@ -17,6 +17,8 @@ import lamplighter.drill.scenario.Scenario.Target;
  */
 public record Layout(Scenario scenario, int boxesPerProcess) {
     private static final long BYTES_PER_BOX = 150L << 20;
+    private static final long LEAST_BYTES_PER_PROCESS = 90L << 20;
+    private static final long LEAST_BYTES_PER_SHARED_BOX = 2L << 20;
 
     /** An agent and its guard take about 40 threads, of the 32,768 that Linux allows by default. */
     private static final int MOST_PROCESSES = 750;
@@ -29,10 +31,20 @@ public record Layout(Scenario scenario, int boxesPerProcess) {
 
     /** One box a process if this machine has room for that. */
     public static Layout fitting(Scenario scenario) {
-        long memory =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        int room = Math.clamp(memory / BYTES_PER_BOX, 4, MOST_PROCESSES);
+        int room = Math.clamp(machineBytes() / BYTES_PER_BOX, 4, MOST_PROCESSES);
         return new Layout(scenario, scenario.boxes() <= room ? 1 : Math.ceilDiv(scenario.boxes(), room / 4));
+    }
+
+    /** The least memory that the boxes' processes take. */
+    public long leastBytes() {
+        return scenario.pools().keySet().stream()
+                .flatMap(pool -> processes(pool).stream())
+                .mapToLong(size -> LEAST_BYTES_PER_PROCESS + (size - 1) * LEAST_BYTES_PER_SHARED_BOX)
+                .sum();
+    }
+
+    public static long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     /** The number of boxes in each of the pool's processes. */
@@ -73,6 +85,6 @@ public record Layout(Scenario scenario, int boxesPerProcess) {
         if (victims == candidates) {
             return 0;
         }
-        return victims > MOST_SINGLE_VICTIMS ? boxesPerProcess : Math.ceilDiv(victims * boxes, candidates);
+        return Math.ceilDiv((victims > MOST_SINGLE_VICTIMS ? boxesPerProcess : victims) * boxes, candidates);
     }
 }

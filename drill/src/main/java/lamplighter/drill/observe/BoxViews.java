@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import lamplighter.drill.record.Json;
@@ -51,6 +52,14 @@ public final class BoxViews implements AutoCloseable {
         } else {
             boxes.remove(box);
         }
+    }
+
+    /** The first so many, by name, of the boxes that are up. */
+    Map<String, InetSocketAddress> some(int count) {
+        return boxes.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .limit(count)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     /** Begins with one fast sweep, so that every box has shown its view before the first fault. */

@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +19,21 @@ public final class Directory {
     private final Map<Integer, Owner> owners = new HashMap<>();
     private final Map<String, Set<Integer>> slotsByBox = new HashMap<>();
     private final Map<String, Set<String>> heirsByBox = new HashMap<>();
-    private BiConsumer<List<String>, Owner> onMove = (_, _) -> {};
+    private final Set<Integer> released = new HashSet<>();
+    private final List<Consumer<Move>> listeners = new ArrayList<>();
 
     /** The box that last claimed a slot, and the generation of that claim. */
     record Owner(String box, long generation) {}
 
-    synchronized void onMove(BiConsumer<List<String>, Owner> listener) {
-        onMove = listener;
+    /** A slot's hostnames got an owner. {@code takenFrom} is null if they had none, or it is known to have let them go. */
+    record Move(List<String> hostnames, @Nullable String takenFrom, Owner to) {}
+
+    synchronized void onMove(Consumer<Move> listener) {
+        listeners.add(listener);
+    }
+
+    synchronized void sawRelease(int slot) {
+        released.add(slot);
     }
 
     /** Returns whether the hostname is new. */
@@ -60,7 +68,11 @@ public final class Directory {
             heirsByBox.computeIfAbsent(before.box(), _ -> new HashSet<>()).add(box);
         }
         slotsOf(box).add(slot);
-        onMove.accept(List.copyOf(hostnames.getOrDefault(slot, List.of())), owner);
+        String takenFrom = released.remove(slot) || before == null ? null : before.box();
+        var move = new Move(List.copyOf(hostnames.getOrDefault(slot, List.of())), takenFrom, owner);
+        if (!move.hostnames().isEmpty()) {
+            listeners.forEach(listener -> listener.accept(move));
+        }
     }
 
     synchronized boolean knows(String hostname) {

@@ -11,12 +11,18 @@ import lamplighter.drill.record.ProbeSample;
 import lamplighter.drill.record.Recorder;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Attachment.Edge;
+import lamplighter.drill.scenario.Role;
 import lamplighter.drill.scenario.Scenario;
 
 /** Everything that watches a fleet from outside, as its clients and its operators can. It only records. */
 public final class Observer implements AutoCloseable {
     /** The full traffic before time 0, in which every box is also asked for its first view. */
     public static final long LEAD_IN = 2 * Time.SECOND;
+
+    public static final long USAGE_PERIOD = 60 * Time.SECOND;
+
+    /** Being asked costs an agent memory, so most are left alone. */
+    private static final int BOXES_METERED = 20;
 
     private static final int READS_AT_ONCE = 32;
     private static final int BOXES_TRIED_BY_NEW_EDGE = 20;
@@ -30,6 +36,7 @@ public final class Observer implements AutoCloseable {
     private final Prober prober;
     private final BoxViews views;
     private final Lookups lookups;
+    private final NodeMeter meter;
 
     public Observer(
             Recorder recorder,
@@ -45,6 +52,7 @@ public final class Observer implements AutoCloseable {
         prober = new Prober(edges, directory);
         views = new BoxViews(recorder, adminToken);
         lookups = new Lookups(edges, directory, recorder, adminToken);
+        meter = new NodeMeter(recorder, adminToken);
     }
 
     public static double surveyRps(Scenario.Traffic shape) {
@@ -138,6 +146,12 @@ public final class Observer implements AutoCloseable {
         room.acquireUninterruptibly(READS_AT_ONCE);
     }
 
+    /** Records the memory, threads and descriptors of each edge and of some boxes, as they give them. */
+    public void meterNodes() {
+        edges.up().forEach(edge -> meter.read(Role.EDGE, edge.name(), edge.admin()));
+        views.some(BOXES_METERED).forEach((box, admin) -> meter.read(Role.BOX, box, admin));
+    }
+
     public void faultHappened() {
         views.hurry();
     }
@@ -150,7 +164,7 @@ public final class Observer implements AutoCloseable {
 
     /** Probes some of the hostnames that are about to be added, to see when they are first served. */
     public void adding(List<String> hostnames) {
-        prober.expect(ProbeSample.amongAdded(hostnames));
+        prober.expect(ProbeSample.amongAdded(hostnames), 1);
     }
 
     /** Gives new hostnames traffic once they are bound. */
@@ -186,5 +200,6 @@ public final class Observer implements AutoCloseable {
         prober.close();
         views.close();
         lookups.close();
+        meter.close();
     }
 }

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import lamplighter.drill.observe.Directory.Owner;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
@@ -182,27 +181,13 @@ public final class Prober implements AutoCloseable {
     Prober(Edges edges, Directory directory) {
         this.edges = edges;
         this.directory = directory;
-        directory.onMove((hostnames, owner) -> {
-            if (!hostnames.isEmpty()) {
-                http.run(() -> moved(hostnames, owner));
-            }
-        });
+        directory.onMove(move -> http.run(() -> moved(move.hostnames(), move.to())));
         http.every(TICK, this::tick);
     }
 
     /** Probes the box's hostnames until each is served at a higher generation, or the watch is lifted. */
     public Watch watch(String box, int oneIn) {
-        return watch(box, new Watch(oneIn), _ -> true);
-    }
-
-    /** Probes those of the box's hostnames that are not probed already, until each answers from anywhere. */
-    void suspect(String box, int oneIn) {
         var watch = new Watch(oneIn);
-        watch.liftedAt = Time.now();
-        watch(box, watch, hostname -> !isProbing(hostname));
-    }
-
-    private Watch watch(String box, Watch watch, Predicate<String> wanted) {
         var generations = new HashMap<String, Long>();
         for (String hostname : directory.hostnamesOf(box)) {
             Owner owner = directory.ownerOf(hostname);
@@ -210,17 +195,27 @@ public final class Prober implements AutoCloseable {
         }
         http.run(() -> {
             watchesByBox.computeIfAbsent(box, _ -> new ArrayList<>()).add(watch);
-            generations.keySet().removeIf(wanted.negate());
             generations.forEach((hostname, generation) -> add(watch, hostname, generation));
         });
         return watch;
     }
 
-    /** Probes these hostnames until each has answered once through each edge. */
-    void expect(List<String> hostnames) {
-        var watch = new Watch(1);
-        watch.pace = Pace.EXPECTED;
-        http.run(() -> hostnames.forEach(hostname -> add(watch, hostname, 0)));
+    /** Probes a sample of these hostnames until each has answered once through each edge. */
+    void expect(List<String> hostnames, int oneIn) {
+        expect(hostnames, oneIn, Pace.EXPECTED);
+    }
+
+    /** The same, for hostnames that are known to have a new owner. */
+    void expectClaimed(List<String> hostnames, int oneIn) {
+        expect(hostnames, oneIn, Pace.CLAIMED);
+    }
+
+    private void expect(List<String> hostnames, int oneIn, Pace pace) {
+        var watch = new Watch(oneIn);
+        watch.pace = pace;
+        http.run(() -> hostnames.stream()
+                .filter(hostname -> !isProbing(hostname))
+                .forEach(hostname -> add(watch, hostname, 0)));
     }
 
     /** Probes these hostnames until each has answered once. They are dealt out among the edges that are up. */
@@ -246,6 +241,11 @@ public final class Prober implements AutoCloseable {
     /** Sends one probe outside any watch. */
     void once(Edge edge, String hostname, Consumer<Exchange> then) {
         edges.ask(http, Traffic.TIMEOUT, Time.now(), Kind.PROBE, edge, hostname, then);
+    }
+
+    /** The same, but it waits only briefly. */
+    void briefly(Edge edge, String hostname, Consumer<Exchange> then) {
+        edges.ask(http, BRIEF, Time.now(), Kind.PROBE, edge, hostname, then);
     }
 
     /** The longest that this client's thread was late since the last call. */

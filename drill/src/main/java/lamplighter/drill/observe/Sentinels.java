@@ -1,7 +1,9 @@
 package lamplighter.drill.observe;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import lamplighter.drill.observe.Directory.Owner;
 import lamplighter.drill.record.Exchange;
@@ -9,19 +11,27 @@ import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Attachment.Edge;
 
 /**
- * Finds the victims of faults that someone else makes. It keeps asking for one hostname of each box, and when that
- * fails through an edge that is itself well, it has all of the box's hostnames probed.
+ * Finds the victims of faults that someone else makes, in two ways. Hostnames that were taken from their box are probed
+ * as soon as that is known. And one hostname of each box, its sentinel, is asked for again and again: a box whose sentinel
+ * fails or waits is troubled, and at the first sign that its hostnames are coming back, all of them are probed. When most
+ * boxes are troubled and come back as they were, that was an outage, which the sentinels and the traffic measure.
  */
 public final class Sentinels implements AutoCloseable {
-    private static final long ROUND = 500 * Time.MILLISECOND;
-    private static final int MOST_PER_SECOND = 1_500;
+    private static final long ROUND = 250 * Time.MILLISECOND;
+    private static final int MOST_PER_SECOND = 2_400;
+    private static final long SLOW = 250 * Time.MILLISECOND;
+    private static final long OUTAGE_ENDS_WITHIN = 10 * Time.SECOND;
     private static final long HEALTH_PERIOD = 200 * Time.MILLISECOND;
     private static final int LOOKUPS_PER_SECOND = 2_000;
 
     private final Http health = new Http("health", Time.SECOND, 1_000);
     private final Map<String, Long> edgeLastWell = new ConcurrentHashMap<>();
+    private final Set<String> asked = ConcurrentHashMap.newKeySet();
+    private final Map<String, Edge> troubled = new ConcurrentHashMap<>();
     private final Observer observer;
     private final int probeOneIn;
+    private volatile int boxCount = Integer.MAX_VALUE;
+    private long outageUntil;
 
     public Sentinels(Observer observer, int probeOneIn) {
         this.observer = observer;
@@ -31,19 +41,75 @@ public final class Sentinels implements AutoCloseable {
 
     /** Asks, round after round, until interrupted. */
     public void patrol() throws InterruptedException {
+        observer.directory().onMove(this::moved);
         for (int round = 0; ; round++) {
             List<String> hostnames = observer.directory().oneHostnamePerBox();
             long began = Time.now();
             long gap = Math.max(ROUND / Math.max(1, hostnames.size()), Time.SECOND / MOST_PER_SECOND);
+            var boxes = new HashSet<String>();
             for (int i = 0; i < hostnames.size(); i++) {
                 Time.sleepUntil(began + i * gap);
-                List<Edge> up = observer.edges().up();
-                if (!up.isEmpty() && !observer.prober().isProbing(hostnames.get(i))) {
-                    observer.prober().once(up.get((round + i) % up.size()), hostnames.get(i), this::answered);
+                Owner owner = observer.directory().ownerOf(hostnames.get(i));
+                if (owner != null) {
+                    boxes.add(owner.box());
+                    ask(owner.box(), hostnames.get(i), round + i);
                 }
             }
+            boxCount = boxes.size();
+            troubled.keySet().retainAll(boxes);
             Time.sleepUntil(began + ROUND);
         }
+    }
+
+    /** A troubled box is asked through the same edge again, since the trouble may lie between the two. */
+    private void ask(String box, String hostname, int turn) {
+        List<Edge> up = observer.edges().up();
+        if (up.isEmpty() || !asked.add(box)) {
+            return;
+        }
+        Edge before = troubled.get(box);
+        Edge edge = before != null && up.contains(before) ? before : up.get(turn % up.size());
+        observer.prober().briefly(edge, hostname, probe -> {
+            answered(box, edge, probe);
+            asked.remove(box);
+        });
+    }
+
+    private void answered(String box, Edge edge, Exchange probe) {
+        boolean edgeIsWell = probe.answer().status() > 0 || edgeLastWell.getOrDefault(probe.edge(), 0L) > probe.sent();
+        if (probe.answer().lostByDrill() || !edgeIsWell) {
+            return;
+        }
+        if (!probe.ok() || probe.took() > SLOW) {
+            troubled.put(box, edge);
+            observer.faultHappened();
+        }
+        if (troubled.size() > boxCount / 2) {
+            outageUntil = Time.now() + OUTAGE_ENDS_WITHIN;
+        }
+        if (probe.ok()) {
+            boolean wasTroubled = troubled.remove(box) != null;
+            if (!probe.answer().box().equals(box) || (wasTroubled && Time.now() > outageUntil)) {
+                probeAllOf(box);
+            }
+        } else if (probe.answer().refusal().equals("no-owner")) {
+            probeAllOf(box);
+        }
+    }
+
+    private void moved(Directory.Move move) {
+        String from = move.takenFrom();
+        if (from != null) {
+            observer.prober().expectClaimed(move.hostnames(), probeOneIn);
+            observer.faultHappened();
+            if (troubled.remove(from) != null) {
+                probeAllOf(from);
+            }
+        }
+    }
+
+    private void probeAllOf(String box) {
+        observer.prober().expect(observer.directory().hostnamesOf(box), probeOneIn);
     }
 
     /** Looks every slot up again and again until interrupted, since a sleeping app moves without an answer showing it. */
@@ -56,15 +122,6 @@ public final class Sentinels implements AutoCloseable {
                         .learn(hostnames.subList(from, Math.min(hostnames.size(), from + LOOKUPS_PER_SECOND)));
                 Time.sleepUntil(began + Time.SECOND);
             }
-        }
-    }
-
-    private void answered(Exchange probe) {
-        Owner owner = observer.directory().ownerOf(probe.hostname());
-        boolean edgeIsWell = probe.answer().status() > 0 || edgeLastWell.getOrDefault(probe.edge(), 0L) > probe.sent();
-        if (!probe.ok() && edgeIsWell && owner != null && !observer.prober().isProbing(probe.hostname())) {
-            observer.prober().suspect(owner.box(), probeOneIn);
-            observer.faultHappened();
         }
     }
 

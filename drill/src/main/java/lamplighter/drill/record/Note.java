@@ -23,6 +23,7 @@ import lamplighter.drill.scenario.Role;
     @JsonSubTypes.Type(value = Note.Serving.class, name = "serving"),
     @JsonSubTypes.Type(value = Note.BucketLoad.class, name = "bucket_load"),
     @JsonSubTypes.Type(value = Note.Usage.class, name = "usage"),
+    @JsonSubTypes.Type(value = Note.Gauges.class, name = "gauges"),
     @JsonSubTypes.Type(value = Note.Trouble.class, name = "trouble")
 })
 public sealed interface Note {
@@ -96,6 +97,9 @@ public sealed interface Note {
     /** What one process and its guard use. */
     record Usage(long at, Role role, long pid, int nodes, long pssKib, long cpuMs, int threads, int descriptors)
             implements Note {}
+
+    /** What a node's {@code /metrics} says of its process. */
+    record Gauges(long at, Role role, String node, Map<String, Long> values) implements Note {}
 
     /** Something went wrong outside the scenario: a node exited unasked, or a command failed. */
     record Trouble(long at, String what) implements Note {}

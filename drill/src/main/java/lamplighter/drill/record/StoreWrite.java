@@ -69,6 +69,11 @@ public record StoreWrite(
         return outcome.equals("applied");
     }
 
+    /** By how much it changed the number of objects in the bucket. */
+    public int objectsAdded() {
+        return !applied() ? 0 : (deletes ? 0 : 1) - (previousEtag.isEmpty() ? 0 : 1);
+    }
+
     /** Whether only the store's own check of generations stopped it. */
     public boolean refusedForGeneration() {
         return outcome.equals("refused_generation");

@@ -24,8 +24,7 @@ final class BucketFigures implements Figures {
 
     @Override
     public void write(StoreWrite write) {
-        boolean existed = !write.previousEtag().isEmpty();
-        int change = !write.applied() ? 0 : (write.deletes() ? 0 : 1) - (existed ? 1 : 0);
+        int change = write.objectsAdded();
         objectsAtStart += write.at() < run.start() ? change : 0;
         objectsAtEnd += write.at() < run.end() ? change : 0;
     }

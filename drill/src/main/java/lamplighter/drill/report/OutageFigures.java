@@ -15,6 +15,7 @@ import lamplighter.drill.history.Span;
 import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.StoreWrite;
 import lamplighter.drill.record.Time;
 
 /**
@@ -33,11 +34,11 @@ final class OutageFigures implements Figures {
     private final List<Outage> outages = new ArrayList<>();
 
     private static final class Outage {
-        final Span away;
         final Span window;
         final Distribution waits = new Distribution();
         final Set<String> servedAgain = new HashSet<>();
         final List<Span> slow = new ArrayList<>();
+        Span away;
         long everyBoxServedAt;
         long lastTrouble;
         long reads;
@@ -50,7 +51,6 @@ final class OutageFigures implements Figures {
         Outage(Span away, Span window) {
             this.away = away;
             this.window = window;
-            everyBoxServedAt = away.to();
         }
 
         void see(Exchange exchange) {
@@ -80,7 +80,7 @@ final class OutageFigures implements Figures {
         }
 
         long allServedAt() {
-            long moment = Math.max(everyBoxServedAt, lastTrouble);
+            long moment = Math.max(away.to(), Math.max(everyBoxServedAt, lastTrouble));
             slow.sort(Comparator.comparingLong(Span::from));
             for (Span wait : slow) {
                 if (wait.from() <= moment) {
@@ -101,6 +101,17 @@ final class OutageFigures implements Figures {
                     .reduce(Math.min(run.end(), away.to() + AFTERMATH), Math::min);
             if (away.to() < run.end()) {
                 outages.add(new Outage(away, new Span(away.from(), until)));
+            }
+        }
+    }
+
+    /** Whoever restarts the store sees it answer a moment after the first box does. The earlier moment is the end. */
+    @Override
+    public void write(StoreWrite write) {
+        for (Outage outage : outages) {
+            Span away = outage.away;
+            if (write.beat() != null && write.at() > away.from() + away.length() / 2 && write.at() < away.to()) {
+                outage.away = new Span(away.from(), write.at());
             }
         }
     }
@@ -141,7 +152,7 @@ final class OutageFigures implements Figures {
                     .put("waited_reads", outage.waited)
                     .put("longest_read_wait_s", outage.waits.max())
                     .put("boxes_seen_serving", outage.servedAgain.size())
-                    .put("every_box_served_s", Time.seconds(outage.everyBoxServedAt - outage.away.to()))
+                    .put("every_box_served_s", Time.seconds(Math.max(0, outage.everyBoxServedAt - outage.away.to())))
                     .put("all_served_again_s", Time.seconds(allServedAt - outage.away.to()))
                     .put(
                             "later_short_waits",

@@ -37,7 +37,8 @@ public record Report(ObjectNode json, String timeline) {
                 new OwnershipFigures(run, ledger),
                 new StartFigures(run, ledger),
                 bucket,
-                new UsageFigures());
+                new UsageFigures(),
+                new GrowthFigures(run));
         var readers = new ArrayList<Reader>(checkers.all());
         readers.add(darkness);
         readers.addAll(figures);

@@ -67,6 +67,26 @@ final class Verdict {
             outage("/outages/" + i + "/");
         }
         report.path("dark_by_action").fieldNames().forEachRemaining(this::dark);
+        growth();
+    }
+
+    private void growth() {
+        JsonNode growth = report.path("growth");
+        int steady = 0;
+        for (int i = 0; i < growth.size(); i++) {
+            if (growth.get(i).path("grew").asLong() == 0) {
+                steady++;
+            } else {
+                line(
+                        "GREW",
+                        growth.get(i).path("of").asText()
+                                + " in {@grew} of {@processes}, by up to {@largest_rise}; the median from {@early_median} to {@late_median}"
+                                        .replace("@", "/growth/" + i + "/"));
+            }
+        }
+        if (!growth.isEmpty()) {
+            line("growth", "none in " + steady + " of " + growth.size() + " measures");
+        }
     }
 
     private void outage(String path) {

@@ -67,6 +67,7 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                     Time.sleepUntil(start);
                     tasks.every(Progress.PERIOD, () -> progress.say(observer.progress()));
                     tasks.every(Time.SECOND, storeMeter::read);
+                    tasks.every(Observer.USAGE_PERIOD, observer::meterNodes);
                     sentinels.patrol();
                 });
                 observer.run(start, start + Time.of(fleet.durationS()));

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs a scenario on processes of this machine, and leaves its record. */
 public record LocalDrill(
         Path launcher, Layout layout, @Nullable Path appCommand, RecordDir dir, PrintWriter progressOut) {
-    private static final long USAGE_PERIOD = 60 * Time.SECOND;
     private static final long SERVING_PERIOD = 20 * Time.SECOND;
 
     /** The store and the drill read one clock, but the audit log drops the microseconds. */
@@ -58,7 +57,8 @@ public record LocalDrill(
         stage.tasks().start(() -> {
             Time.sleepUntil(start);
             stage.tasks().every(Time.SECOND, storeMeter::read);
-            stage.tasks().every(USAGE_PERIOD, processMeter::read);
+            stage.tasks().every(Observer.USAGE_PERIOD, processMeter::read);
+            stage.tasks().every(Observer.USAGE_PERIOD, stage.observer()::meterNodes);
             stage.tasks().every(SERVING_PERIOD, () -> {
                 List<Machine> boxes = stage.fleet().machines(Role.BOX);
                 stage.observer()

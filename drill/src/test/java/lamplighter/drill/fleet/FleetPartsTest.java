@@ -30,6 +30,14 @@ class FleetPartsTest {
     }
 
     @Test
+    void aLargeEventIsRoundedOffWithOneGroupsWorthOfSinglesInTheWholeFleet() {
+        var layout = new Layout(ScenarioReader.read(Path.of("../scenarios/churn.json")), 100);
+
+        assertThat(layout.processes("dc")).filteredOn(size -> size == 1).hasSize(4 + 34);
+        assertThat(layout.leastBytes()).isBetween(10L << 30, 12L << 30);
+    }
+
+    @Test
     void twoDrillsNeverShareAnAddress() throws Exception {
         try (var first = Addresses.claim();
                 var second = Addresses.claim()) {

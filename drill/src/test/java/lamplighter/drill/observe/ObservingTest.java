@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.within;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.Recorder;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Attachment.Edge;
+import lamplighter.drill.scenario.Scenario;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,7 +99,7 @@ class ObservingTest {
                 var prober = new Prober(
                         new Edges(List.of(new Edge("edge", edge.address(), edge.address())), recorder, directory),
                         directory)) {
-            prober.expect(hostnames);
+            prober.expect(hostnames, 1);
             // The spare probes run out of time and are sent again, so the others have now been held for longer.
             edge.arrivals.acquire(seats + Prober.Seat.SPARE.count);
             assertThat(prober.openHostnames()).isEqualTo(hostnames.size());
@@ -138,6 +141,50 @@ class ObservingTest {
             senders.settle();
             assertThat(replies).hasSize(37).containsOnly(200);
         }
+    }
+
+    @Test
+    void anAttachedDrillProbesEveryHostnameOfABoxThatWasReplacedWithNoFailedRequest(@TempDir Path root)
+            throws Exception {
+        List<String> hostnames = IntStream.range(0, 10).mapToObj(i -> "h" + i).toList();
+        try (var edge = new StandInEdge();
+                var recorder = new Recorder(new RecordDir(root));
+                var observer = new Observer(
+                        recorder,
+                        List.of(new Edge("edge", edge.address(), edge.address())),
+                        hostnames,
+                        new Scenario.Traffic(0, 1, 0, null),
+                        1,
+                        "");
+                var sentinels = new Sentinels(observer, 1)) {
+            for (int slot = 0; slot < hostnames.size(); slot++) {
+                observer.directory().add(hostnames.get(slot), slot);
+                observer.directory().sawOwner(slot, "a", 1);
+            }
+            edge.answerFrom("b", 2);
+            edge.answerThoseHeld();
+            Thread patrol = Thread.ofVirtual().start(new FutureTask<>(() -> {
+                sentinels.patrol();
+                return null;
+            }));
+            // A sentinel alone would ask once for each, as they leave the box one by one.
+            while (!hostnames.stream().allMatch(hostname -> edge.timesAsked(hostname) > 1)) {
+                Time.sleep(10 * Time.MILLISECOND);
+            }
+            patrol.interrupt();
+            patrol.join();
+        }
+    }
+
+    @Test
+    void aNodesGaugesAreReadFromItsMetrics() {
+        assertThat(NodeMeter.gauges("""
+                        # HELP lamplighter_threads Threads.
+                        lamplighter_threads 12.0
+                        lamplighter_direct_bytes NaN
+                        lamplighter_heap_bytes{state="live"} 1.5E7
+                        lamplighter_heap_bytes{state="max"} 2.0E9
+                        """)).isEqualTo(Map.of("threads", 12L, "live_heap_bytes", 15_000_000L));
     }
 
     @Test

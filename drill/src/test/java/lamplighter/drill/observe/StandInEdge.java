@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -18,6 +19,7 @@ final class StandInEdge implements AutoCloseable {
     private final HttpServer server =
             HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4096);
     private final List<HttpExchange> held = new ArrayList<>();
+    private final List<String> asked = new ArrayList<>();
     private Directory.Owner owner;
 
     StandInEdge() throws IOException {
@@ -39,7 +41,12 @@ final class StandInEdge implements AutoCloseable {
         held.clear();
     }
 
+    synchronized int timesAsked(String hostname) {
+        return Collections.frequency(asked, hostname);
+    }
+
     private synchronized void handle(HttpExchange exchange) {
+        asked.add(exchange.getRequestHeaders().getFirst("Host"));
         if (owner == null) {
             held.add(exchange);
         } else {

@@ -12,12 +12,15 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
 import lamplighter.drill.CheckCommand;
 import lamplighter.drill.record.Exchange.Answer;
 import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.Note;
 import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.scenario.Action;
+import lamplighter.drill.scenario.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -133,9 +136,7 @@ class FiguresTest {
     @Test
     void theDrillsOwnLossesAndALaterHiccupDoNotProlongAnOutageButAFailureOrARelapseDoes() throws IOException {
         var served = new Answer(200, "", SHOP, "a", 1, 0);
-        Story story = Story.ofQuiet()
-                .fault(10, Action.STORE_RESTART, "store")
-                .until(22)
+        Story story = Story.ofOutage()
                 .ask(17, 23, Kind.READ, served)
                 .ask(22.9, 23.5, Kind.READ, served)
                 .ask(30, 30.3, Kind.READ, served)
@@ -168,9 +169,7 @@ class FiguresTest {
 
     @Test
     void anOutageShowsTheLongestWaitAndWhenAllWasServedAgain() throws IOException {
-        JsonNode report = Story.ofQuiet()
-                .fault(10, Action.STORE_RESTART, "store")
-                .until(22)
+        JsonNode report = Story.ofOutage()
                 .ask(17, 23.5, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0))
                 .ask(16, 21, Kind.READ, REFUSED)
                 .judge(dir)
@@ -181,6 +180,38 @@ class FiguresTest {
         assertThat(figure(report, "/outages/0/all_served_again_s")).isEqualTo(1.5);
         assertThat(figure(report, "/outages/0/failed_reads")).isEqualTo(1);
         assertThat(figure(report, "/requests/failures/503 orphan")).isEqualTo(1);
+    }
+
+    @Test
+    void anOutageEndsWithTheFirstStoredBeatIfThatComesBeforeItsAnnouncedEnd() throws IOException {
+        JsonNode report = Story.ofOutage()
+                .beats("a", 21, 21)
+                .ask(17, 23, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0))
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/outages/0/away_s")).isEqualTo(11);
+        assertThat(figure(report, "/outages/0/all_served_again_s")).isEqualTo(2);
+    }
+
+    @Test
+    void aLeakCountsAsGrowthButWarmingUpAndAPassingPeakDoNot() throws IOException {
+        Story story = new Story(1200).beats("a", -10, 1200);
+        for (int minute = 0; minute < 20; minute++) {
+            long resident = minute < 3 ? 100 : minute == 16 || minute == 19 ? 900 : 400;
+            story.note(new Note.Gauges(
+                    at(minute * 60),
+                    Role.EDGE,
+                    "edge",
+                    Map.of("resident_bytes", resident << 20, "live_heap_bytes", (50L + minute) << 20)));
+            story.beat(minute * 60, "box" + minute, "1", "SEALED", "box/c");
+        }
+        story.save(dir);
+
+        check();
+
+        assertThat(printed.toString())
+                .contains("GREW      edge live_heap_bytes in 1 of 1", "GREW      bucket objects", "none in 1 of 3");
     }
 
     @Test

@@ -35,9 +35,14 @@ final class Story {
     private final List<Exchange> exchanges = new ArrayList<>();
 
     Story() {
+        this(END);
+    }
+
+    /** The same, but it ends at another time. */
+    Story(double end) {
         note(new Note.Setup("A story.", 1, Map.of(), 3, 1, List.of("edge"), false, 1, 3, 1, 1, 0, 2_000));
-        note(new Note.Started(at(0))).note(new Note.Ended(at(END), 0)).note(new Note.Slots(Map.of(SHOP, 0)));
-        beats("c", -10, END).claim(-5, "a", 1);
+        note(new Note.Started(at(0))).note(new Note.Ended(at(end), 0)).note(new Note.Slots(Map.of(SHOP, 0)));
+        beats("c", -10, end).claim(-5, "a", 1);
     }
 
     /** Box a dies at 10.5 s, is sealed at 18.5 s and replaced by b at 19 s. All goes as promised. */
@@ -52,6 +57,14 @@ final class Story {
 
     static Story ofQuiet() {
         return new Story().beats("a", -10, END).beats("b", -10, END);
+    }
+
+    /** The store is away from 10 s to 22 s. */
+    static Story ofOutage() {
+        Story story = ofQuiet().fault(10, Action.STORE_RESTART, "store").until(22);
+        story.audit.removeIf(line -> line.path("t").asLong() * Time.MILLISECOND > at(10)
+                && line.path("t").asLong() * Time.MILLISECOND < at(22));
+        return story;
     }
 
     static long at(double second) {
