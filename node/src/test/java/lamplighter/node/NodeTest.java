@@ -85,7 +85,10 @@ class NodeTest {
                             "lamplighter_events_total{event=\"joined\"} 1.0",
                             "lamplighter_events_total{event=\"damage_found\"} 0.0",
                             "lamplighter_heap_bytes{state=\"live\"} ")
-                    .containsPattern("lamplighter_direct_bytes \\d");
+                    .containsPattern("lamplighter_direct_bytes \\d")
+                    .containsPattern("lamplighter_resident_bytes [1-9]")
+                    .containsPattern("lamplighter_threads [1-9]")
+                    .containsPattern("lamplighter_open_files [1-9]");
         }
     }
 

@@ -85,7 +85,7 @@ public final class AuditTail {
             if (!binding.owned()) {
                 lastMove = Time.now();
                 unowned.add(binding.slot());
-                observer.directory().sawRelease(binding.slot());
+                observer.directory().sawRelease(binding.slot(), binding.generation());
             } else if (before == null || before != binding.generation()) {
                 lastMove = Time.now();
                 unowned.remove(binding.slot());

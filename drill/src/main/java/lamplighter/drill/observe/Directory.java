@@ -19,7 +19,7 @@ public final class Directory {
     private final Map<Integer, Owner> owners = new HashMap<>();
     private final Map<String, Set<Integer>> slotsByBox = new HashMap<>();
     private final Map<String, Set<String>> heirsByBox = new HashMap<>();
-    private final Set<Integer> released = new HashSet<>();
+    private final Map<Integer, Long> releasedGenerations = new HashMap<>();
     private final List<Consumer<Move>> listeners = new ArrayList<>();
 
     /** The box that last claimed a slot, and the generation of that claim. */
@@ -32,8 +32,8 @@ public final class Directory {
         listeners.add(listener);
     }
 
-    synchronized void sawRelease(int slot) {
-        released.add(slot);
+    synchronized void sawRelease(int slot, long generation) {
+        releasedGenerations.put(slot, generation);
     }
 
     /** Returns whether the hostname is new. */
@@ -68,7 +68,9 @@ public final class Directory {
             heirsByBox.computeIfAbsent(before.box(), _ -> new HashSet<>()).add(box);
         }
         slotsOf(box).add(slot);
-        String takenFrom = released.remove(slot) || before == null ? null : before.box();
+        String takenFrom = before == null || releasedGenerations.getOrDefault(slot, -1L) >= before.generation()
+                ? null
+                : before.box();
         var move = new Move(List.copyOf(hostnames.getOrDefault(slot, List.of())), takenFrom, owner);
         if (!move.hostnames().isEmpty()) {
             listeners.forEach(listener -> listener.accept(move));

@@ -213,8 +213,9 @@ public final class Prober implements AutoCloseable {
     private void expect(List<String> hostnames, int oneIn, Pace pace) {
         var watch = new Watch(oneIn);
         watch.pace = pace;
+        // A hostname that is still being probed through every edge needs no more.
         http.run(() -> hostnames.stream()
-                .filter(hostname -> !isProbing(hostname))
+                .filter(hostname -> pairsOf(hostname).size() < edges.all().size())
                 .forEach(hostname -> add(watch, hostname, 0)));
     }
 
