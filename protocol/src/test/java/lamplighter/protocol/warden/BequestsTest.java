@@ -49,6 +49,7 @@ class BequestsTest {
                 lease.toMillis(),
                 heir.admitted(),
                 List.of(),
+                null,
                 0,
                 0,
                 Beat.Load.NONE,
