@@ -14,8 +14,11 @@ measured a p99 of 5.4 s, but it rides out only 2 s and needs 800 requests a seco
 
 The term variant keeps the same rules: a vouch counts from when the challenge was sent, names one run of an edge, and binds
 for every beat that is acknowledged or unsettled. A warden still needs the beat to be older than the short lease. It was
-checked by the simulator, with paused, restarted, delayed and cut-off witnesses and the setting switched under load. The
-Spin model was not extended to it.
+checked by the simulator, with paused, restarted, delayed and cut-off witnesses and the setting switched under load.
+
+It was model-checked only after it had shipped ([the models](../docs/models.md)). No flaw turned up. A warden that could forget and
+watch late, with terms sharing edges, had not finished after 27 million states. The model that finishes has a warden that learns everything
+at once, and a witness for each term: both allow every run that the detailed ones did.
 
 The short lease is 3.5 s, so that a pause of 3 s, by far the commonest event of a year, is usually not a death. A witness whose own timer fires late
 starts its wait again, so that a paused edge does not condemn every box that it witnesses.
