@@ -23,6 +23,7 @@ import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.warden.Duty;
 import lamplighter.protocol.warden.Recollection;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ public final class Box {
     private static final Duration DRAIN_TICK = Duration.ofMillis(20);
     private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
 
+    /** An agent gets its name back from its own last incarnation sooner than this. */
+    private static final Duration OWN_NAME_FREE = Duration.ofSeconds(1);
+
     private final Context context;
     private final Profile profile;
     private final Apps apps;
@@ -59,6 +63,7 @@ public final class Box {
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
+    private @Nullable Duty displaced;
     private boolean killing;
     private boolean halted;
     private List<String> past = List.of();
@@ -221,9 +226,22 @@ public final class Box {
             }
         } else if (current != null) {
             current.rosterRead();
+        } else if (displaced != null) {
+            displaced.reconsider();
         } else if (claiming == null && !killing && !halted && drained == null) {
-            claiming = new Scope(context);
-            new NameClaim(claiming.context(), profile.box(), past, follower.landmarks(), this::incarnate).look();
+            claimName();
+        }
+    }
+
+    private void claimName() {
+        var scope = new Scope(context);
+        claiming = scope;
+        new NameClaim(scope.context(), profile.box(), past, follower.landmarks(), this::incarnate).look();
+        if (!past.isEmpty()) {
+            scope.context().after(OWN_NAME_FREE, () -> {
+                displaced = Duty.withoutAName(scope, follower, recollection);
+                displaced.reconsider();
+            });
         }
     }
 
@@ -231,6 +249,7 @@ public final class Box {
         if (claiming != null) {
             claiming.close();
             claiming = null;
+            displaced = null;
         }
     }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A resend is a new beat on the same condition, so that the one which lands after an outage is young enough to
  * serve on. At most one of them lands, and which one settles them all. Until then the box obeys each.
  */
-public final class Heart {
+public final class Heart implements Soundings {
     /** What the heart needs from its incarnation. */
     public interface Body {
         Beat compose(long sequence);
@@ -100,7 +100,7 @@ public final class Heart {
         }
     }
 
-    /** A warden beats more often, to know more exactly when the bucket was working. */
+    @Override
     public void onDuty(boolean duty) {
         onDuty = duty;
         if (duty) {
@@ -108,10 +108,12 @@ public final class Heart {
         }
     }
 
-    public boolean hasBeaten() {
+    @Override
+    public boolean isReady() {
         return acknowledgedSequence > 0;
     }
 
+    @Override
     public Grace grace() {
         return grace;
     }
@@ -228,7 +230,7 @@ public final class Heart {
     private void landed(long landed, ETag newTag) {
         LocalTick now = context.now();
         grace.beatLanded(
-                requireNonNull(roundBegan), now, throttled || context.climate().throttling(now));
+                requireNonNull(roundBegan), now, throttled || context.climate().throttledLately(now));
         step.cancel();
         tag = newTag;
         lastOfFirstRound = Math.min(lastOfFirstRound, sequence);

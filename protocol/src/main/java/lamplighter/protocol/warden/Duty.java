@@ -9,7 +9,8 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.ToBox;
-import lamplighter.protocol.membership.Heart;
+import lamplighter.protocol.membership.Probe;
+import lamplighter.protocol.membership.Soundings;
 import lamplighter.protocol.placement.Wardens;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
@@ -40,7 +41,7 @@ public final class Duty {
     private final RosterFollower follower;
     private final String box;
     private final String incarnation;
-    private final Heart heart;
+    private final Soundings soundings;
     private final Recollection recollection;
     private final Lookout lookout;
     private final LocalTick began;
@@ -58,7 +59,7 @@ public final class Duty {
             RosterFollower follower,
             String box,
             String incarnation,
-            Heart heart,
+            Soundings soundings,
             Recollection recollection,
             BooleanSupplier edgesExist) {
         this.scope = scope;
@@ -66,12 +67,17 @@ public final class Duty {
         this.follower = follower;
         this.box = box;
         this.incarnation = incarnation;
-        this.heart = heart;
+        this.soundings = soundings;
         this.edgesExist = edgesExist;
         began = context.now();
         this.recollection = recollection;
         lookout = new Lookout(context, follower, recollection, this::reconsider);
         withdrawals = new Withdrawals(context);
+    }
+
+    /** For an agent whose name a twin holds. It is never ranked, and may seal a beat of any name. */
+    public static Duty withoutAName(Scope scope, RosterFollower follower, Recollection recollection) {
+        return new Duty(scope, follower, "", "", new Probe(scope.context()), recollection, () -> false);
     }
 
     public boolean isOn() {
@@ -105,7 +111,7 @@ public final class Duty {
             if (newHere
                     || shift != null // Whoever takes over may not last.
                     || follower.age().compareTo(PULSE_LATE) > 0
-                    || !context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE)) {
+                    || !context.elapsed(soundings.grace().lastOutage(), AFTER_OUTAGE)) {
                 lookout.doubt();
             }
             rest();
@@ -123,8 +129,8 @@ public final class Duty {
     private void work(int atRank, String why) {
         if (shift == null) {
             context.report(Event.WARDEN_ON_DUTY, "on warden duty, " + why);
-            shift = new Shift(context, follower, box, heart.grace(), recollection, withdrawals, edgesExist);
-            heart.onDuty(true);
+            shift = new Shift(context, follower, box, soundings.grace(), recollection, withdrawals, edgesExist);
+            soundings.onDuty(true);
         }
         shift.rank(atRank);
     }
@@ -134,7 +140,7 @@ public final class Duty {
             context.report(Event.WARDEN_OFF_DUTY, "off warden duty");
             shift.end();
             shift = null;
-            heart.onDuty(false);
+            soundings.onDuty(false);
         }
     }
 
@@ -149,9 +155,9 @@ public final class Duty {
         boolean silent = neverKept || keptByPredecessor || follower.age().compareTo(patience) > 0;
         if (silent
                 && !volunteering
-                && heart.hasBeaten()
+                && soundings.isReady()
                 && (roster.members().size() <= SMALL_FLEET
-                        || context.elapsed(heart.grace().lastOutage(), AFTER_OUTAGE))) {
+                        || context.elapsed(soundings.grace().lastOutage(), AFTER_OUTAGE))) {
             volunteering = true;
             follower.propose(head.pulsed(context.uniqueId()), scope.whileOpen((Boolean landed) -> {
                 volunteering = false;

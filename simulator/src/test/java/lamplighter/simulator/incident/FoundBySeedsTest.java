@@ -204,4 +204,19 @@ class FoundBySeedsTest extends Incident {
         assertThat(isMember(life)).isFalse();
         assertThat(ledger.roster().departure(life.incarnation())).isNull();
     }
+
+    @Test
+    void anAgentWhoseNameADeadTwinHoldsStillSealsTheOthers() {
+        open(3, 0);
+        BoxMachine survivor = wardens().getLast();
+        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        survivor.pause(seconds(40));
+        BoxMachine twin = yard.addTwin(survivor);
+        runUntil(() -> lifeOf(twin) != null);
+
+        allBut(survivor).forEach(Machine::powerOff);
+        runUntil(() -> !survivor.isPaused());
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(15);
+    }
 }
