@@ -30,8 +30,7 @@ public record Context(
 
     /** Runs the task at that moment, or soon if it has passed. */
     public Scheduler.Timer at(LocalTick moment, Runnable task) {
-        LocalTick now = now();
-        return scheduler.after(moment.orLater(now).since(now), task);
+        return scheduler.after(moment.leftAt(now()), task);
     }
 
     /** Between half the duration and all of it, so that nodes that failed together do not retry together. */

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.Gathered;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.Link;
@@ -46,17 +47,18 @@ final class Audience {
     private final Context context;
     private final String incarnation;
     private final Speaker speaker;
+    private final Gathered flush;
     private final Set<Session> sessions = new LinkedHashSet<>();
     private LocalTick toldUntil = LocalTick.LONG_AGO;
     private LocalTick lastHeard;
     private LocalTick heardSince;
-    private boolean flushQueued;
 
     Audience(Scope scope, String incarnation, Speaker speaker) {
         this.scope = scope;
         this.context = scope.context();
         this.incarnation = incarnation;
         this.speaker = speaker;
+        flush = new Gathered(context, GATHER, this::flush);
         lastHeard = context.now();
         heardSince = lastHeard;
     }
@@ -99,8 +101,8 @@ final class Audience {
 
     void leaseChanged() {
         LocalTick until = speaker.leaseUntil();
-        Duration worthTelling = Spans.min(
-                WORTH_TELLING, until.orLater(context.now()).since(context.now()).dividedBy(3));
+        Duration worthTelling =
+                Spans.min(WORTH_TELLING, until.leftAt(context.now()).dividedBy(3));
         if (until.isBefore(toldUntil) || !until.isBefore(toldUntil.plus(worthTelling))) {
             tellAll();
         }
@@ -109,7 +111,7 @@ final class Audience {
     void tellAll() {
         toldUntil = speaker.leaseUntil();
         sessions.forEach(session -> session.owed = true);
-        flushSoon();
+        flush.request();
     }
 
     /** Gives a last word, and hangs up. */
@@ -119,15 +121,7 @@ final class Audience {
         List.copyOf(sessions).forEach(Session::hangUp);
     }
 
-    private void flushSoon() {
-        if (!flushQueued) {
-            flushQueued = true;
-            context.after(GATHER, this::flush);
-        }
-    }
-
     private void flush() {
-        flushQueued = false;
         for (Session session : List.copyOf(sessions)) {
             if (session.isSilent()) {
                 session.hangUp();
@@ -184,7 +178,7 @@ final class Audience {
                     hintAt = context.now();
                     lastHeard = hintAt;
                     owed = true;
-                    flushSoon();
+                    flush.request();
                 }
                 speaker.heard(hello.edge(), message);
             }

@@ -53,9 +53,7 @@ final class LeaseGate implements Gate {
     public Duration leaseLeft() {
         Incarnation incarnation = current.get();
         LocalTick now = clock.now();
-        return incarnation == null
-                ? Duration.ZERO
-                : incarnation.lease().until().orLater(now).since(now);
+        return incarnation == null ? Duration.ZERO : incarnation.lease().until().leftAt(now);
     }
 
     @Override

@@ -15,6 +15,7 @@ import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.roster.Landmarks;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,26 @@ public record Beat(
         requireNonNull(state);
         requireNonNull(follows);
         requireNonNull(load);
+    }
+
+    /** Takes the place of a beat that cannot be read, and so may have stated any lease. */
+    public static Beat standIn(String incarnation, Profile profile, BoxState state, long admitted) {
+        long lease = Timings.LONGEST_LEASE.toMillis();
+        return new Beat(
+                incarnation,
+                0,
+                profile,
+                state,
+                lease,
+                admitted,
+                List.of(),
+                null,
+                0,
+                0,
+                Load.NONE,
+                null,
+                List.of(),
+                null);
     }
 
     public static String key(String box) {

@@ -209,22 +209,7 @@ public final class Recovery {
     private Optional<Beat> standIn(String box) {
         try {
             var profile = new Profile(box, "unknown", "", "", 1, "");
-            long lease = Timings.LONGEST_LEASE.toMillis();
-            return Optional.of(new Beat(
-                    context.uniqueId(),
-                    0,
-                    profile,
-                    BoxState.SERVING,
-                    lease,
-                    1,
-                    List.of(),
-                    null,
-                    0,
-                    0,
-                    Beat.Load.NONE,
-                    null,
-                    List.of(),
-                    null));
+            return Optional.of(Beat.standIn(context.uniqueId(), profile, BoxState.SERVING, 1));
         } catch (IllegalArgumentException _) {
             return Optional.empty(); // No box can have that name.
         }

@@ -127,12 +127,11 @@ final class Survey {
                 .toList();
     }
 
-    @SuppressWarnings("EnumOrdinal") // A beat's signal is its state's ordinal.
     private CompletableFuture<Void> readListed(ListResult.Page listing) {
         var names = new TreeSet<String>();
         roster.members().forEach(member -> names.add(member.box()));
         listing.entries().stream()
-                .filter(entry -> Beat.signalOfSize(entry.size()) != BoxState.SEALED.ordinal())
+                .filter(entry -> Beat.signalOfSize(entry.size()) != BoxState.SEALED.signal())
                 .forEach(entry -> names.add(entry.key().substring(Beat.PREFIX.length())));
         return readBeats(names);
     }

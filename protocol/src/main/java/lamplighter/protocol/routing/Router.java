@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.Gathered;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.link.EdgeDirectory;
@@ -52,11 +53,11 @@ public final class Router {
     private final Fleet fleet;
     private final Demand demand;
     private final Waiters waiters;
+    private final Gathered review;
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     private volatile boolean published;
     private boolean started;
     private boolean publishing;
-    private boolean reviewQueued;
 
     /**
      * @param abandon closes the connections to a box that is gone, or that cannot be heard and has no lease that this
@@ -67,7 +68,9 @@ public final class Router {
         this.profile = profile;
         this.abandon = abandon;
         follower = new RosterFollower(context, this::rosterChanged);
-        catalog = new CatalogFollower(context, this::reviewSoon);
+        waiters = new Waiters(context, this::route);
+        review = new Gathered(context, GATHER, waiters::review);
+        catalog = new CatalogFollower(context, review::request);
         routes = new Routes(this::routeChanged);
         String run = profile.name() + "/" + context.uniqueId();
         var hearing = new Hearing();
@@ -77,7 +80,6 @@ public final class Router {
                         context, member, links, new ToBox.Hello(member.incarnation(), run, profile.pool()), hearing),
                 this::left);
         demand = new Demand(context, routes, fleet);
-        waiters = new Waiters(context, this::route);
     }
 
     /** Begins to read the catalog and the roster, but tells nobody of this edge. It shortens a later {@link #start}. */
@@ -175,9 +177,7 @@ public final class Router {
     public Duration leaseLeft(Member member) {
         Contact contact = fleet.contact(member);
         LocalTick now = context.now();
-        return contact == null
-                ? Duration.ZERO
-                : contact.leaseUntil().orLater(now).since(now);
+        return contact == null ? Duration.ZERO : contact.leaseUntil().leftAt(now);
     }
 
     /** Why the slot cannot be forwarded to, or null if it can. */
@@ -226,17 +226,7 @@ public final class Router {
 
     private void routeChanged(int slot) {
         demand.passOn(slot, roster());
-        reviewSoon();
-    }
-
-    private void reviewSoon() {
-        if (!reviewQueued) {
-            reviewQueued = true;
-            context.after(GATHER, () -> {
-                reviewQueued = false;
-                waiters.review();
-            });
-        }
+        review.request();
     }
 
     private void rosterChanged() {
@@ -280,7 +270,7 @@ public final class Router {
             routes.learn(contact, word, first, context.now());
             follower.reach(word.epoch(), () -> {});
             if (!waiters.isEmpty() && !isBucketAway()) {
-                reviewSoon();
+                review.request();
             }
         }
 

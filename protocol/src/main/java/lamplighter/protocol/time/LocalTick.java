@@ -19,6 +19,11 @@ public record LocalTick(long nanos) implements Comparable<LocalTick> {
         return Duration.ofNanos(nanos - earlier.nanos);
     }
 
+    /** How long from now until this moment, or zero if it has passed. */
+    public Duration leftAt(LocalTick now) {
+        return orLater(now).since(now);
+    }
+
     public boolean isBefore(LocalTick other) {
         return nanos < other.nanos;
     }

@@ -3,7 +3,6 @@ package lamplighter.protocol.warden;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.List;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
@@ -138,21 +137,7 @@ final class Sealer {
             watch.read(sighting);
         } else if (context.elapsed(read.at(), Timings.LONGEST_LEASE)) {
             String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
-            var stand = new Beat(
-                    member.incarnation(),
-                    0,
-                    member.profile(),
-                    member.state(),
-                    Timings.LONGEST_LEASE.toMillis(),
-                    member.admitted(),
-                    List.of(),
-                    null,
-                    0,
-                    0,
-                    Beat.Load.NONE,
-                    null,
-                    List.of(),
-                    null);
+            Beat stand = Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted());
             watch.rewrite(
                     sighting,
                     stand.sealed(context.uniqueId(), cause, false),

@@ -3,6 +3,7 @@ package lamplighter.protocol.warden;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.Gathered;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.membership.Grace;
 import lamplighter.protocol.roster.RosterFollower;
@@ -23,6 +24,7 @@ final class Shift {
     private final Scope scope;
     private final Context context;
     private final RosterFollower follower;
+    private final Gathered review;
     private final Watch watch;
     private final Sealer sealer;
     private final Registrar registrar;
@@ -32,7 +34,6 @@ final class Shift {
     private int rank;
     private LocalTick sweptAt = LocalTick.LONG_AGO;
     private LocalTick notedAt = LocalTick.LONG_AGO;
-    private boolean reviewQueued;
     private Scheduler.Timer alarm = Scheduler.Timer.NONE;
 
     Shift(
@@ -48,6 +49,7 @@ final class Shift {
         this.follower = follower;
         this.recollection = recollection;
         this.grace = grace;
+        review = new Gathered(context, GATHER, this::review);
         watch = new Watch(context, follower, this::reviewSoon);
         sealer = new Sealer(context, watch, grace, withdrawals, self);
         registrar = new Registrar(scope, follower, watch, edgesExist, this::reviewSoon);
@@ -65,10 +67,7 @@ final class Shift {
     }
 
     void reviewSoon() {
-        if (!reviewQueued) {
-            reviewQueued = true;
-            context.after(GATHER, this::review);
-        }
+        review.request();
     }
 
     private boolean leads() {
@@ -111,7 +110,6 @@ final class Shift {
     }
 
     private void review() {
-        reviewQueued = false;
         Duration deference = leads() ? Duration.ZERO : DEFERENCE_PER_RANK.multipliedBy(rank);
         LocalTick next = sealer.review(follower.roster().timings(), deference);
         alarm.cancel();
