@@ -44,6 +44,10 @@ We built the third (`Landmarks`). It rests on elapsed time and the order of revi
 - Most were joiners that died before an outage, and were admitted after it. A stale joiner is no longer admitted.
 - The rest were boxes that had been away since long before the death. They cannot know, and for them the allowance stays.
 
+**A regression that review caught.** An older version of one beat, put back with its old stamp, proved itself old and was sealed after
+0.3 s while its box still served. The simulator had no such fault, and the plain watch had been immune. Proof that a version is older than
+the one it replaced is now ignored.
+
 ## Resuming after an outage
 
 A lapsed box needs a beat and then a read of the roster. The read queued behind the poll that had been failing throughout, whose

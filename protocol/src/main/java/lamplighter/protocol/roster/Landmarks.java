@@ -43,7 +43,14 @@ public final class Landmarks {
     /** Newest first. */
     private final Deque<Landmark> landmarks = new ArrayDeque<>();
 
-    void read(long revision, LocalTick began, LocalTick now, StoreTime storeNow) {
+    private long floor;
+
+    void read(RosterHead head, LocalTick began, LocalTick now, StoreTime storeNow) {
+        if (head.floor() != floor) { // Before a recover, a revision's number may have been issued twice.
+            floor = head.floor();
+            landmarks.clear();
+        }
+        long revision = head.revision();
         Landmark newest = landmarks.peekFirst();
         if (newest != null && revision == newest.revision()) {
             landmarks.removeFirst();
@@ -56,11 +63,6 @@ public final class Landmarks {
                 landmarks.removeLast();
             }
         }
-    }
-
-    /** After damage, a revision's number may have been issued twice. */
-    void forget() {
-        landmarks.clear();
     }
 
     /** Dates this moment twice: closely, for a node that started lately, and from afar, for one that polls seldom. */

@@ -186,7 +186,8 @@ public final class RosterFollower {
     }
 
     private void readHead() {
-        long knownRevision = head == null ? 0 : head.revision();
+        RosterHead known = head;
+        long knownRevision = known == null ? 0 : known.revision();
         LocalTick began = context.now();
         call = Reading.get(context, RosterHead.KEY, tag, result -> {
             if (result instanceof GetResult.Found found) {
@@ -195,16 +196,13 @@ public final class RosterFollower {
                         .decode(found.body(), RosterHead.class)
                         .ifPresentOrElse(
                                 read -> {
-                                    if (head != null && read.floor() != head.floor()) {
-                                        landmarks.forget();
-                                    }
-                                    landmarks.read(read.revision(), began, context.now(), storeNow);
+                                    landmarks.read(read, began, context.now(), storeNow);
                                     received(read, found, knownRevision);
                                 },
                                 () -> unusable("the roster is corrupt"));
             } else if (result instanceof GetResult.Unchanged(StoreTime now)) {
                 storeNow = now;
-                landmarks.read(knownRevision, began, context.now(), now);
+                landmarks.read(requireNonNull(known), began, context.now(), now);
                 finish();
             } else {
                 unusable("the roster is missing");

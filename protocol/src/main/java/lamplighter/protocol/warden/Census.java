@@ -83,7 +83,7 @@ final class Census {
 
     /** A joiner that is silent already, or a stray copy of a beat from before {@code recover}, would only be sealed again. */
     private boolean isStale(Sighting sighting, Beat beat, Roster roster) {
-        return context.elapsed(sighting.readSeemsSince(context.now()), beat.lease())
+        return context.elapsed(sighting.readSeemsSince(context.now()).orLater(sighting.renewedAt), beat.lease())
                 || beat.sent().stream().anyMatch(sent -> sent.revision() <= roster.floor());
     }
 

@@ -17,7 +17,10 @@ public final class Recollection {
         var merged = new HashMap<>(listed);
         merged.replaceAll((box, silence) -> {
             Silence earlier = byBox.get(box);
-            return earlier != null && earlier.tag().equals(silence.tag()) ? silence.continuing(earlier) : silence;
+            if (earlier == null) {
+                return silence;
+            }
+            return earlier.tag().equals(silence.tag()) ? silence.continuing(earlier) : silence.after(earlier);
         });
         byBox = merged;
     }

@@ -36,6 +36,9 @@ final class Sighting {
 
     int signal = ABSENT;
     LocalTick signalSince;
+
+    /** When a new version with the same signal was last seen, which shows life whatever the stamps say. */
+    LocalTick renewedAt = LocalTick.LONG_AGO;
     /** When the call that brought the newest information began. */
     LocalTick asOf = LocalTick.LONG_AGO;
 
@@ -70,7 +73,9 @@ final class Sighting {
                 others.merge(silence.tag(), silence, Silence::continuing);
             }
             barred = null;
-            silence = Silence.first(tag, stamped, storeNow, now);
+            renewedAt = newSignal == signal ? now : LocalTick.LONG_AGO;
+            Silence first = Silence.first(tag, stamped, storeNow, now);
+            silence = silence == null || newSignal == BoxState.EVICTED.signal() ? first : first.after(silence);
         }
         signals(newSignal, now);
     }

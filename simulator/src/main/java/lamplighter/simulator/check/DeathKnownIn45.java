@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -76,7 +77,7 @@ final class DeathKnownIn45 extends Checker {
                 long inTouch = now() - box.inTouchSince();
                 if (inTouch >= AFTER_RETURN
                         && now() - ledger.firstBeatOf(box.agent()) >= DEADLINE
-                        && (inTouch >= afterAWatch || canDate(box, silent.life.lastBeatAt()))) {
+                        && (inTouch >= afterAWatch || canDate(box, silent.life))) {
                     missed.accept(
                             broken("%s counts %s as alive %s s after its last beat, and %s s after reaching the bucket"
                                     .formatted(box, silent.life, seconds(silence), seconds(inTouch))));
@@ -95,12 +96,14 @@ final class DeathKnownIn45 extends Checker {
         }
     }
 
-    /** A beat is dated from reads of the roster that lie up to one deadline before it. */
-    private boolean canDate(BoxMachine box, long lastBeat) {
+    /** A beat is dated from reads of the roster that lie up to one deadline before it, if its writer has seen a pulse. */
+    private boolean canDate(BoxMachine box, Life dead) {
+        long lastBeat = dead.lastBeatAt();
         long since = lastBeat - DEADLINE;
         Map.Entry<Long, Long> spell =
                 spellsInTouch.getOrDefault(box, new TreeMap<>()).floorEntry(since);
-        return spell != null
+        return ledger.firstBeatOf(dead.agent()) < lastBeat - Timings.PULSE.toNanos()
+                && spell != null
                 && spell.getValue() >= lastBeat - SECOND
                 && !yard.store().shelf().clockSteppedSince(since)
                 && yard.boxes().stream().noneMatch(other -> other.clockStoodSince(since));

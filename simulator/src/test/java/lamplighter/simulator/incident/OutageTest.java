@@ -3,10 +3,13 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.check.Life;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.Test;
 
 /** What the fleet does when the whole bucket has been away, and returns. */
@@ -43,6 +46,26 @@ class OutageTest extends Incident {
         runUntil(() -> !isMember(life));
 
         assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(20);
+    }
+
+    @Test
+    void aBeatThatWentBackIsNotDatedByItsOldBearings() {
+        open(8, 0, 32, lease(20));
+        runFor(40);
+        BoxMachine box = bystanders().getFirst();
+        BoxMachine warden = wardens().getFirst();
+        String key = Beat.key(box.name());
+        StoredObject old = yard.store().shelf().backup().get(key);
+        runFor(40);
+        runUntilItHasBeaten(box);
+
+        box.uplink().cut(FOR_GOOD);
+        Map<String, StoredObject> objects = yard.store().shelf().backup();
+        objects.put(key, old);
+        yard.store().shelf().restore(objects);
+        runUntil(() -> warden.agent().box().roster().members().size() == 7);
+
+        assertThat(serves(box)).isFalse();
     }
 
     @Test
