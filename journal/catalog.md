@@ -75,8 +75,11 @@ load average of 39 to 60. Seconds at p50 / p99:
 |---|---|---|---|
 | Before (2 runs) | 0.54–0.59 / 1.42–1.53 | 0.60–0.65 / 1.47–1.62 | 0.74–0.81 / 1.62–1.70 |
 | After (1 run) | 0.40 / 1.00 | 0.46 / 1.07 | 0.62 / 1.33 |
+| Before, at a million hostnames (1 run) | 0.63 / 1.41 | 0.69 / 1.47 | 0.86 / 1.62 |
+| After, at a million (1 run) | 0.45 / 1.15 | 0.52 / 1.22 | 0.69 / 1.38 |
 
-A lone `hosts import` took 1.1 to 1.2 s to its first request at the median, before and after.
+A lone `hosts import` took 1.1 to 1.2 s to its first request at the median, before and after. About 0.35 s of that starts the JVM
+and 0.45 s connects and reads, going by `--version` and `--dry-run`.
 
 ## A move that is never a 404
 
@@ -99,8 +102,13 @@ for a name that it no longer knows. These were weighed, and only the last was bu
 The plan is a row, so rivals share it and the first release carries it along. At 25 removals a second, the threshold of 100,000
 means a collection about hourly, and every five hours at a million hostnames (arithmetic).
 
+Measured once: two edges collected 120,000 tombstones beside 40,000 hostnames in 1,024 slots, by themselves. None of 9,160 requests
+to the demo app failed, the slowest took 0.18 s, and the slowest `PUT` of a hostname 3.6 s.
+
 ## What is left
 
+- A name's generation does not carry over between a wildcard and its exact entry. That would take a handover of the wildcard's app
+  for each name that is added or removed under it.
 - With `slots` above 16,384, a slot opened after a collection is protected only by the writer's floor, which the first release does not set.
 - The last 512 to 2,048 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
 - The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.
