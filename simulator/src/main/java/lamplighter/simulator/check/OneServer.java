@@ -42,12 +42,18 @@ final class OneServer extends Checker {
         Life life = ledger.ownerIn(before);
         if (life != null && (after.owner() == null || after.generation() != before.generation())) {
             losses.computeIfAbsent(life.agent(), _ -> new Losses()).add(before, life);
-            stepped(life.agent());
+            check(life.agent());
         }
     }
 
     @Override
     public void stepped(Agent agent) {
+        if (!agent.onlyServedARead()) { // That cannot open a gate, and wakes an app only once it is admitted.
+            check(agent);
+        }
+    }
+
+    private void check(Agent agent) {
         Losses past = losses.get(agent);
         if (past != null && !ledger.isDamaged()) {
             forbid(agent.apps().running(), past, "still runs an app of");

@@ -19,6 +19,7 @@ public final class Agent {
     private final Box box;
     private final List<Runnable> sockets = new ArrayList<>();
     private boolean terminating;
+    private boolean onlyRead;
 
     Agent(BoxMachine machine, Profile profile) {
         this.machine = machine;
@@ -27,7 +28,10 @@ public final class Agent {
         this.guard = machine.spawn(machine.name() + "/guard");
         this.apps = new ModelApps(this, machine);
         this.box = new Box(machine.contextOf(process), profile, apps);
-        process.afterEachTask(() -> machine.yard.observer().stepped(this));
+        process.afterEachTask(() -> {
+            machine.yard.observer().stepped(this);
+            onlyRead = false;
+        });
         process.execute(box::start);
     }
 
@@ -64,6 +68,15 @@ public final class Agent {
     public boolean isServingAs(String incarnation) {
         return incarnation.equals(apps.incarnation())
                 && !(apps.running().isEmpty() && wouldServe().isEmpty());
+    }
+
+    /** Whether the step just taken only served a read: it asked the gate, and ran nothing else of the protocol. */
+    public boolean onlyServedARead() {
+        return onlyRead;
+    }
+
+    void servesARead() {
+        onlyRead = true;
     }
 
     Profile profile() {

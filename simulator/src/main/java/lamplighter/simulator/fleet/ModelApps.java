@@ -133,7 +133,12 @@ public final class ModelApps implements Apps {
         };
         Runnable work = write
                 ? () -> commit(tenure, app, outcome -> finish.accept(outcome == Tenure.Commit.SAVED))
-                : () -> finish.accept(true);
+                : () -> {
+                    if (apps.whenIdle.isEmpty()) {
+                        agent.servesARead();
+                    }
+                    finish.accept(true);
+                };
         if (areReal()) {
             agent.process().after(dice.seconds(0.001, 0.5), work);
         } else {

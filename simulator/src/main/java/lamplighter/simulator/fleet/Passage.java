@@ -114,6 +114,9 @@ final class Passage {
 
     /** On the box. */
     private void knock(Agent agent, Decision.Forward route, Pipe back) {
+        if (!write) {
+            agent.servesARead();
+        }
         Gate gate = agent.box().gate();
         switch (agent.process().inspect(() -> gate.admit(route.slot(), route.generation(), route.catalog()))) {
             case Gate.Refused(Refusal refusal) -> {
