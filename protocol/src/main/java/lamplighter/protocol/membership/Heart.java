@@ -63,11 +63,12 @@ public final class Heart implements Soundings {
     private final Grace grace = new Grace();
     private final LocalTick born;
 
+    private final Strays strays = new Strays();
+
     private @Nullable ETag tag;
     private long sequence;
     private long acknowledgedSequence;
     private long sequenceAtLastLanding;
-    private long lastOfFirstRound = Long.MAX_VALUE;
     private Terms acknowledged = EXPIRED;
     private final TreeMap<Long, Terms> unsettled = new TreeMap<>();
     private @Nullable LocalTick strictestUnsettled;
@@ -213,8 +214,7 @@ public final class Heart implements Soundings {
     private void found(Beat beat, ETag foundTag) {
         if (!beat.incarnation().equals(incarnation)) {
             body.stopped("its name has passed to incarnation " + beat.incarnation());
-        } else if (beat.sequence() < acknowledgedSequence && beat.sequence() > lastOfFirstRound) {
-            // A first beat is exempt: as a create, a stray copy of it can land again once the key has been collected.
+        } else if (beat.sequence() < acknowledgedSequence && !strays.contains(beat.sequence())) {
             body.wentBack("the beat of %s went back from number %d to %d"
                     .formatted(box, acknowledgedSequence, beat.sequence()));
         } else if (beat.verdict() != null) {
@@ -233,7 +233,11 @@ public final class Heart implements Soundings {
                 requireNonNull(roundBegan), now, throttled || context.climate().throttledLately(now));
         step.cancel();
         tag = newTag;
-        lastOfFirstRound = Math.min(lastOfFirstRound, sequence);
+        if (acknowledgedSequence == 0) {
+            strays.add(0, landed); // A create can land twice, and a warden's seal of a missing beat is number 0.
+        } else {
+            strays.add(acknowledgedSequence + 1, landed - 1);
+        }
         boolean hasNews = landed < firstWithNews;
         acknowledgedSequence = landed;
         sequenceAtLastLanding = sequence;

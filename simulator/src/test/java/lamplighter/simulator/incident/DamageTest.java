@@ -114,4 +114,21 @@ class DamageTest extends Incident {
 
         everythingIsServed();
     }
+
+    @Test
+    void aStrayBeatThatLandsAfterItsKeyWasCollectedIsNoDamage() {
+        open(5, 0);
+        BoxMachine box = bystanders().getFirst();
+        runUntilItHasBeaten(box);
+        box.uplink().delayRequests("put beats/", seconds(160), seconds(1.8));
+        runFor(6);
+
+        box.pause(seconds(170));
+        box.uplink().delayReplies("get roster", seconds(3), seconds(172));
+        runFor(180);
+
+        assertThat(count(Event.BEAT_COLLECTED)).isPositive();
+        assertThat(count(Event.DAMAGE_FOUND)).isZero();
+        everythingIsServed();
+    }
 }
