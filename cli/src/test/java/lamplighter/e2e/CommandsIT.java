@@ -74,6 +74,18 @@ class CommandsIT {
     }
 
     @Test
+    void moreSlotsThanTheBudgetCanRebindDrawAWarning() {
+        try (var cluster = Cluster.start(dir)) {
+            assertThat(cluster.run("cluster", "set", "slots=32768").err()).doesNotContain("Warning");
+
+            Result raised = cluster.run("cluster", "set", "slots=65536");
+
+            assertThat(raised.exit()).isZero();
+            assertThat(raised.err()).contains("Warning", "needs budget=5958");
+        }
+    }
+
+    @Test
     void aNewerFormatIsRefused() {
         try (var cluster = Cluster.start(dir);
                 var shelf = cluster.shelf()) {

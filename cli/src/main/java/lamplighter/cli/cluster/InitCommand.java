@@ -9,6 +9,7 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.doctor.Doctor;
 import lamplighter.node.doctor.Finding;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Init;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +43,9 @@ public final class InitCommand extends ReportingCommand {
         if (slots != null && slots != result.slotLimit()) {
             err().println("The cluster keeps slots=" + result.slotLimit()
                     + "; 'lamplighter cluster set' can raise it.");
+        }
+        if (result.created()) {
+            Settings.DEFAULT.objectionTo(result.slotLimit()).ifPresent(why -> err().println("Warning: " + why + "."));
         }
         String id = result.cluster().id();
         report(

@@ -2,6 +2,7 @@ package lamplighter.cli.cluster;
 
 import java.util.List;
 import lamplighter.cli.common.OperatorCommand;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.ClusterSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -27,7 +28,10 @@ final class SetCommand extends OperatorCommand {
         SettingsEdit edit = usable(() -> new SettingsEdit(pairs));
         // First, because it is the only one that can be refused.
         edit.slots().ifPresent(limit -> change(changes -> changes.raiseSlotLimit(limit)));
-        await(context -> ClusterSettings.set(context, edit::applyTo));
+        Settings settings = await(context -> ClusterSettings.set(context, edit::applyTo));
+        edit.slots()
+                .ifPresent(
+                        limit -> settings.objectionTo(limit).ifPresent(why -> err().println("Warning: " + why + ".")));
         out().println("Set " + String.join(" ", pairs) + ".");
         return 0;
     }

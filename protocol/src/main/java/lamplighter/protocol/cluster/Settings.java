@@ -1,5 +1,7 @@
 package lamplighter.protocol.cluster;
 
+import java.util.Optional;
+
 /**
  * What {@code cluster set} changes. It travels in the roster.
  *
@@ -8,6 +10,9 @@ package lamplighter.protocol.cluster;
  */
 public record Settings(long leaseMillis, int budget, boolean rebalance, boolean witness) {
     public static final Settings DEFAULT = new Settings(0, 3000, true, false);
+
+    /** A lone survivor has about 25 s for its claims, at two requests each, within 88% of the budget. */
+    private static final int SLOTS_PER_REQUEST = 11;
 
     public Settings {
         if (leaseMillis != 0
@@ -19,6 +24,17 @@ public record Settings(long leaseMillis, int budget, boolean rebalance, boolean 
         if (budget < 100 || budget > 1_000_000) {
             throw new IllegalArgumentException("the budget must be from 100 to 1000000 requests a second");
         }
+    }
+
+    /** Why that many slots would break the 60 s promise under this budget, if they would. */
+    public Optional<String> objectionTo(int slotLimit) {
+        long most = (long) SLOTS_PER_REQUEST * budget;
+        return slotLimit <= most
+                ? Optional.empty()
+                : Optional.of(
+                        ("with more than %d apps in slots of their own, budget=%d may not rebind them all within 60 s;"
+                                        + " slots=%d needs budget=%d")
+                                .formatted(most, budget, slotLimit, Math.ceilDiv(slotLimit, SLOTS_PER_REQUEST)));
     }
 
     public Settings withLeaseMillis(long value) {
