@@ -49,8 +49,8 @@ public final class Box {
     private static final Duration DRAIN_TICK = Duration.ofMillis(20);
     private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
 
-    /** An agent gets its name back from its own last incarnation sooner than this. */
-    private static final Duration OWN_NAME_FREE = Duration.ofSeconds(1);
+    /** An agent that waits longer than this for its name is free to be a warden meanwhile. */
+    private static final Duration NAME_USUALLY_FREE = Duration.ofSeconds(1);
 
     private final Context context;
     private final Profile profile;
@@ -63,7 +63,7 @@ public final class Box {
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
-    private @Nullable Duty displaced;
+    private @Nullable Duty nameless;
     private boolean killing;
     private boolean halted;
     private List<String> past = List.of();
@@ -226,8 +226,8 @@ public final class Box {
             }
         } else if (current != null) {
             current.rosterRead();
-        } else if (displaced != null) {
-            displaced.reconsider();
+        } else if (nameless != null) {
+            nameless.reconsider();
         } else if (claiming == null && !killing && !halted && drained == null) {
             claimName();
         }
@@ -237,19 +237,17 @@ public final class Box {
         var scope = new Scope(context);
         claiming = scope;
         new NameClaim(scope.context(), profile.box(), past, follower.landmarks(), this::incarnate).look();
-        if (!past.isEmpty()) {
-            scope.context().after(OWN_NAME_FREE, () -> {
-                displaced = Duty.withoutAName(scope, follower, recollection);
-                displaced.reconsider();
-            });
-        }
+        scope.context().after(NAME_USUALLY_FREE, () -> {
+            nameless = Duty.withoutAName(scope, follower, recollection);
+            nameless.reconsider();
+        });
     }
 
     private void stopClaiming() {
         if (claiming != null) {
             claiming.close();
             claiming = null;
-            displaced = null;
+            nameless = null;
         }
     }
 

@@ -12,7 +12,7 @@ import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The soundings of an agent that has no beat, because a twin has taken its name. If that twin dies too, this agent may be
+ * The soundings of an agent that has no beat, because another incarnation holds its name. If that one is dead, this agent may be
  * the only one left to be a warden. On duty it rewrites an object that nobody reads.
  */
 public final class Probe implements Soundings {

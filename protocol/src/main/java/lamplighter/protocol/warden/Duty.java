@@ -75,7 +75,7 @@ public final class Duty {
         withdrawals = new Withdrawals(context);
     }
 
-    /** For an agent whose name a twin holds. It is never ranked, and may seal a beat of any name. */
+    /** For an agent that is waiting for its name. It is never ranked, and may seal a beat of any name. */
     public static Duty withoutAName(Scope scope, RosterFollower follower, Recollection recollection) {
         return new Duty(scope, follower, "", "", new Probe(scope.context()), recollection, () -> false);
     }

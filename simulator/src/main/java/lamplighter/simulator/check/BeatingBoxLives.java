@@ -2,6 +2,9 @@ package lamplighter.simulator.check;
 
 import static lamplighter.simulator.kernel.World.seconds;
 
+import java.util.HashSet;
+import java.util.Set;
+import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.fleet.Yard;
 import lamplighter.simulator.kernel.MachineClock;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * that is truly older than the lease it stated; a seal is final; and only a sealed beat gives way to a new incarnation.
  */
 final class BeatingBoxLives extends Checker {
+    private final Set<ToBox.Withdrawal> withdrawals = new HashSet<>();
+
     BeatingBoxLives(Yard yard, Ledger ledger) {
         super(yard, ledger);
     }
@@ -35,8 +40,17 @@ final class BeatingBoxLives extends Checker {
         }
     }
 
+    @Override
+    public void withdrew(ToBox.Withdrawal withdrawal) {
+        withdrawals.add(withdrawal);
+    }
+
     private void checkAge(Uplink writer, Life life) {
-        long lease = life.shortestLease();
+        Beat last = life.lastBeat();
+        boolean withdrawn = last.witness() != null
+                && withdrawals.contains(new ToBox.Withdrawal(
+                        last.profile().box(), last.incarnation(), last.witness().term()));
+        long lease = withdrawn ? life.shortestLease() : last.lease().toNanos();
         long age = now() - life.lastBeatAt();
         if (writer != life.agent().machine().uplink() && age < lease * (1 - MachineClock.MAX_DRIFT)) {
             throw broken("%s sealed %s only %s s after a beat that stated a lease of %s s"

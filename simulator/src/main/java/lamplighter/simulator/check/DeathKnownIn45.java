@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Yard;
 
@@ -20,7 +21,7 @@ import lamplighter.simulator.fleet.Yard;
  * Every box that can reach the bucket knows of a death within 45 s of the last stored beat; or, where that is later,
  * within 15 s of the bucket's return to it.
  *
- * <p>An agent that has just started can vouch for no time before that, so it has 45 s from its own first beat. A box
+ * <p>An agent that has just started can vouch for no time before that, so it has 45 s from reaching the bucket. A box
  * that was not following the roster before the death, or has seen a clock jump, cannot date the last beat and must watch
  * it for a whole lease. For that box, a lease above 8 s lengthens the 15 s by as much.
  */
@@ -39,6 +40,7 @@ final class DeathKnownIn45 extends Checker {
     /** For each box, from when until when. */
     private final Map<BoxMachine, TreeMap<Long, Long>> spellsInTouch = new HashMap<>();
 
+    private final Map<Agent, Long> firstInTouch = new HashMap<>();
     private final Consumer<Violation> missed;
 
     DeathKnownIn45(Yard yard, Ledger ledger, Consumer<Violation> missed) {
@@ -76,7 +78,7 @@ final class DeathKnownIn45 extends Checker {
                 believed = true;
                 long inTouch = now() - box.inTouchSince();
                 if (inTouch >= AFTER_RETURN
-                        && now() - ledger.firstBeatOf(box.agent()) >= DEADLINE
+                        && now() - firstReach(box.agent()) >= DEADLINE
                         && (inTouch >= afterAWatch || canDate(box, silent.life))) {
                     missed.accept(
                             broken("%s counts %s as alive %s s after its last beat, and %s s after reaching the bucket"
@@ -92,8 +94,13 @@ final class DeathKnownIn45 extends Checker {
         for (BoxMachine box : yard.boxes()) {
             if (box.inTouchSince() <= now()) {
                 spellsInTouch.computeIfAbsent(box, _ -> new TreeMap<>()).put(box.inTouchSince(), now());
+                firstInTouch.putIfAbsent(box.agent(), box.inTouchSince());
             }
         }
+    }
+
+    private long firstReach(Agent agent) {
+        return Math.min(ledger.firstBeatOf(agent), firstInTouch.getOrDefault(agent, Long.MAX_VALUE));
     }
 
     /** A beat is dated from reads of the roster that lie up to one deadline before it, if its writer has seen a pulse. */

@@ -75,7 +75,6 @@ final class ReboundIn60 extends Checker {
         Life owner = owners[slot];
         for (BoxMachine box : yard.boxes()) {
             if (Math.max(box.inTouchSince(), box.willingSince()) <= overdue
-                    && ledger.firstBeatOf(box.agent()) <= overdue
                     && !ledger.roster().drained().contains(box.name())
                     && lastDrained.getOrDefault(box.name(), 0L) <= overdue) {
                 long since = Math.max(changedAt[slot], owner == null ? 0 : owner.lastBeatAt());

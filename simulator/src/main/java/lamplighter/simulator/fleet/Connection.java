@@ -46,6 +46,9 @@ final class Connection {
         return new Link<>() {
             @Override
             public void send(ToBox message) {
+                if (message instanceof ToBox.Withdrawal withdrawal) {
+                    agent.machine().yard.observer().withdrew(withdrawal);
+                }
                 if (established) {
                     edgeEnd.send(boxEnd, message);
                 } else {

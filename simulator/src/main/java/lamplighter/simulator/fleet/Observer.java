@@ -1,5 +1,6 @@
 package lamplighter.simulator.fleet;
 
+import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
 
@@ -9,6 +10,9 @@ public interface Observer {
     default void stepped(Agent agent) {}
 
     default void forwarded(EdgeMachine edge, Decision.Forward route) {}
+
+    /** An edge tells a warden that it vouches for a box no more. */
+    default void withdrew(ToBox.Withdrawal withdrawal) {}
 
     /** The box's gate let the request through to the app. */
     default void admitted(Agent agent, Decision.Forward route) {}

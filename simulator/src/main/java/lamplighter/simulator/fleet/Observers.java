@@ -1,6 +1,7 @@
 package lamplighter.simulator.fleet;
 
 import java.util.Arrays;
+import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
 
@@ -66,6 +67,13 @@ final class Observers implements Observer {
     public void recovering(boolean done) {
         for (Observer observer : all) {
             observer.recovering(done);
+        }
+    }
+
+    @Override
+    public void withdrew(ToBox.Withdrawal withdrawal) {
+        for (Observer observer : all) {
+            observer.withdrew(withdrawal);
         }
     }
 }

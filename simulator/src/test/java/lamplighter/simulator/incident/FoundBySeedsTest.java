@@ -219,4 +219,18 @@ class FoundBySeedsTest extends Incident {
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(15);
     }
+
+    @Test
+    void anAgentThatIsWaitingForItsNameWatchesTheOthersMeanwhile() {
+        open(4, 0, 4, lease(20));
+        List<Life> dead = yard.boxes().stream().map(this::lifeOf).toList();
+        yard.boxes().forEach(Machine::powerOff);
+        runFor(10);
+
+        yard.boxes().getFirst().start();
+        runFor(0.5);
+        yard.store().shelf().stepClock(seconds(60)); // So that no beat can be dated.
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(27);
+    }
 }
