@@ -29,7 +29,9 @@ public final class CatalogFollower {
     private volatile long version = -1;
     private volatile long hostnames;
     private volatile @Nullable String damage;
+    private volatile long floorReadUnder;
 
+    private long floor;
     private long recovered;
     private boolean reading;
     private boolean readAgain;
@@ -56,10 +58,28 @@ public final class CatalogFollower {
         readAgain = false;
         nextPoll.cancel();
         nextPoll = context.after(POLL, this::refreshNow);
+        long floorBefore = floor;
         var _ = reader.head().thenCompose(this::follow).whenComplete((news, failure) -> {
             // Through the scheduler, so that a future does not swallow a bug's exception.
-            context.scheduler().execute(() -> finish(failure == null ? news : noteDamage(failure)));
+            context.scheduler().execute(() -> {
+                boolean changes = failure == null ? news : noteDamage(failure);
+                floorReadUnder = floorBefore;
+                finish(changes);
+            });
         });
+    }
+
+    /** Takes the roster's floor, which {@code recover} raises only once it has rebuilt the catalog. */
+    public void noteFloor(long rosters) {
+        floor = rosters;
+    }
+
+    /**
+     * Lookups made after this call come from no catalog that was lost before a recovery with this floor or a lower one.
+     * A rebuilt catalog's version is that floor, unless the store's clock has stepped back; then a fresh read tells.
+     */
+    public long recoveredUpTo() {
+        return Math.max(floorReadUnder, version);
     }
 
     /** The live or moving row for this name: its own, or else the wildcard's. */

@@ -118,6 +118,7 @@ public final class Router {
 
     private Decision decide(String hostname, boolean wanted) {
         long version = catalog.version(); // Before the lookup: the row is then at least this new.
+        long recoveredUpTo = catalog.recoveredUpTo();
         if (damage() != null) {
             return new Decision.Refuse(Refusal.DAMAGED);
         } else if (version < 0 || !published) {
@@ -138,7 +139,7 @@ public final class Router {
             return requireNonNull(obstacle);
         } else if (route.generation() <= row.floor()) {
             return new Decision.Hold(Refusal.MOVING); // The hostname had this generation under another app (rule 10).
-        } else if (version < route.catalog()) {
+        } else if (version < route.catalog() || recoveredUpTo < roster().floor()) {
             return new Decision.Hold(Refusal.STALE_CATALOG);
         }
         return new Decision.Forward(
@@ -230,6 +231,7 @@ public final class Router {
     }
 
     private void rosterChanged() {
+        catalog.noteFloor(roster().floor());
         if (follower.damage() != null && roster().halt() == null) {
             return;
         } else if (published) {

@@ -35,6 +35,24 @@ class DamageTest extends Incident {
     }
 
     @Test
+    void anEdgeWithTheRecoveredRosterDoesNotRouteByTheLostCatalog() {
+        open(3, 1, 2, Settings.DEFAULT);
+        var backup = yard.store().shelf().backup();
+        complete(yard.operator().add(List.of(new Assignment(SHOP, Yard.hostname(1))), true));
+        everythingIsServed();
+        edge().uplink().delayReplies("get catalog/", LOST, seconds(70));
+        runFor(1);
+
+        yard.store().shelf().restore(backup);
+        yard.operator().recover(_ -> {});
+        runUntil(() -> !yard.operator().isRecovering());
+        runFor(15);
+
+        assertThat(get()).isEqualTo(new Answer.Refused(Refusal.STALE_CATALOG));
+        everythingIsServed();
+    }
+
+    @Test
     void anEmptyDiskIsNotQuietlyFilledAgain() {
         open(5, 1);
 
