@@ -26,6 +26,15 @@ handshakes, whose delay made later requests dial too. After a 16 s outage, reads
 Requests now queue for a connection. Dials start two at a time and double up to 16 (8499e60). After a 14 s outage reads then stopped
 failing within about 5 s, and nobody was sealed. Both runs were on one 8-core machine, and the second also had fewer processes.
 
+## Copies that hang
+
+At 3,000 boxes a 7 s outage made reads wait, though the simulator showed no lapse. We first blamed the throttle. On separate machines, the
+store's descriptors told another story: 3,400 when quiet, 13,800 after 3 s of silence, and its cap of 16,384 from 4 s on. A box sent a copy
+of its beat every 0.7 s, and each hung for 9.5 s. After the outage, new beats found no free connection.
+
+Closing the oldest copy would starve a node whose store is only slow. `Copies` keeps the first and the latest, so a box holds four connections
+in an outage instead of about 18.
+
 ## What still gives
 
 Holding 2,000 requests a second for 9 s takes 18,000 connections. With 20,000 descriptors a process, three edges hold 10,000

@@ -38,6 +38,7 @@ final class Caller {
     private final String userAgent;
     private final Clock clock;
     private final Connections connections;
+    private final Copies copies = new Copies();
     private final Lookup<AwsCredentials> credentials;
 
     Caller(EventLoop loop, S3Config config, String userAgent, Clock clock) {
@@ -73,6 +74,8 @@ final class Caller {
             }
             answered.accept(reply.getNow());
         });
+        copies.add(request, reply);
+
         Future<AwsCredentials> identity = credentials.get();
         var _ = identity.addListener(_ -> {
             if (!identity.isSuccess()) {

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import javax.net.ServerSocketFactory;
@@ -159,6 +161,22 @@ class S3BucketTest {
         assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
         assertThat(stalled).isNotDone();
         assertFailure(stalled.join(), Kind.UNAVAILABLE, "no reply within");
+    }
+
+    @Test
+    void ofTheCopiesOfAStalledCallOnlyTheFirstAndTheLatestStayOpen() throws InterruptedException {
+        server.script = request -> request.line().startsWith("GET") ? "" : reply(204, "");
+        var copies = new ArrayList<CompletableFuture<GetResult>>();
+        for (int copy = 0; copy < 4; copy++) {
+            copies.add(client.start((s3, reply) -> s3.get("roster", null, reply)));
+            client.delete();
+            Thread.sleep(500);
+        }
+
+        assertFailure(copies.get(1).join(), Kind.UNAVAILABLE, "sent again");
+        assertFailure(copies.get(2).join(), Kind.UNAVAILABLE, "sent again");
+        assertThat(copies.getFirst()).isNotDone();
+        assertThat(copies.getLast()).isNotDone();
     }
 
     @Test
