@@ -9,7 +9,6 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Profile;
-import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.LinkListener;
@@ -21,8 +20,6 @@ import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
-import lamplighter.protocol.time.Scheduler;
-import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.warden.Duty;
 import lamplighter.protocol.warden.Recollection;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +35,6 @@ import org.jspecify.annotations.Nullable;
  * All methods are for the protocol thread, unless they say otherwise.
  */
 public final class Box {
-    private static final Duration EAGER_POLL = Duration.ofMillis(300);
-    /** Deaths during an outage are sealed soon after it, and must be known within 15 s of its end. */
-    private static final Duration HURRIED_POLL = Duration.ofSeconds(4);
-
-    private static final Duration AFTER_OUTAGE = Duration.ofSeconds(15);
     /** A drain waits this long for the roster to name other heirs, and as long for a lapse to end. */
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(8);
 
@@ -59,7 +51,8 @@ public final class Box {
     private final Recollection recollection = new Recollection();
     private final EdgeDirectory edges;
     private final Gate gate;
-    private final Scope polling;
+    private final Scope running;
+    private final Polling polling;
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
@@ -69,22 +62,20 @@ public final class Box {
     private List<String> past = List.of();
     private @Nullable String complaint;
     private @Nullable Runnable drained;
-    private Scheduler.Timer nextPoll = Scheduler.Timer.NONE;
-    private Duration eagerPoll = EAGER_POLL;
-    private LocalTick lastOutage = LocalTick.LONG_AGO;
 
     public Box(Context context, Profile profile, Apps apps) {
         this.context = context;
         this.profile = profile;
         this.apps = apps;
-        polling = new Scope(context);
+        running = new Scope(context);
         follower = new RosterFollower(context, this::rosterRead);
+        polling = new Polling(running, follower, this::awaited, this::rosterRead);
         edges = new EdgeDirectory(context);
         gate = new LeaseGate(context.scheduler(), () -> current);
     }
 
     public void start() {
-        poll();
+        polling.poll();
     }
 
     /** Any thread may use it. */
@@ -146,7 +137,7 @@ public final class Box {
         stopClaiming();
         if (current != null) {
             current.stateChanged();
-            pollEagerly();
+            polling.expectNews();
             continueDrain(context.now());
         } else if (!killing) {
             stop();
@@ -157,7 +148,7 @@ public final class Box {
     public void halt() {
         halted = true;
         stopClaiming();
-        polling.close();
+        running.close();
         if (current != null) {
             current.end();
             current = null;
@@ -177,44 +168,12 @@ public final class Box {
         }
     }
 
-    private void poll() {
-        LocalTick began = context.now();
-        follower.refresh(polling.whileOpen(() -> {
-            if (context.elapsed(began, HURRIED_POLL)) {
-                lastOutage = context.now();
-            }
-            schedulePoll();
-            rosterRead();
-        }));
-    }
-
-    private void schedulePoll() {
-        nextPoll.cancel();
-        nextPoll = polling.context()
-                .after(Spans.times(pollPeriod(), context.random().nextDouble(0.9, 1)), this::poll);
-        eagerPoll = Spans.min(Timings.LONGEST_POLL, eagerPoll.multipliedBy(2));
-    }
-
-    private Duration pollPeriod() {
-        Duration usual = follower.roster().timings().rosterPoll();
-        boolean mayHurry = !context.climate().throttling(context.now());
+    private Polling.Awaited awaited() {
         Incarnation incarnation = current;
         if (incarnation != null && incarnation.holdings() == null) {
-            // The roster does not show how many others are joining too, so its size says nothing of the load.
-            // One that is joining again still owes the deadlines, and must not sleep through the end of a throttle.
-            return mayHurry ? Spans.min(eagerPoll, HURRIED_POLL) : past.isEmpty() ? Timings.LONGEST_POLL : HURRIED_POLL;
-        } else if (drained != null) {
-            return Spans.min(eagerPoll, usual);
-        } else if (mayHurry && follower.roster().isUnplaced()) {
-            usual = follower.roster().timings().firstPoll();
+            return past.isEmpty() ? Polling.Awaited.FIRST_ADMISSION : Polling.Awaited.READMISSION;
         }
-        return mayHurry && !context.elapsed(lastOutage, AFTER_OUTAGE) ? Spans.min(usual, HURRIED_POLL) : usual;
-    }
-
-    /** The box expects the roster to change on its account, so it looks soon, and then ever less often. */
-    private void pollEagerly() {
-        eagerPoll = EAGER_POLL;
-        schedulePoll();
+        return drained == null ? Polling.Awaited.NOTHING : Polling.Awaited.NEW_HEIRS;
     }
 
     private void rosterRead() {
@@ -256,7 +215,7 @@ public final class Box {
         var incarnation = new Incarnation(context, profile, vacancy, follower, recollection, apps, new Agent());
         current = incarnation;
         incarnation.start();
-        pollEagerly();
+        polling.expectNews();
     }
 
     private void end(String cause, boolean crashed) {
@@ -270,7 +229,7 @@ public final class Box {
             past = Stream.concat(Stream.of(ended.id()), past.stream().limit(3)).toList();
             if (drained == null) {
                 killing = false;
-                poll();
+                polling.poll();
             } else {
                 sealAndStop(ended.id(), cause, crashed);
             }
@@ -278,13 +237,13 @@ public final class Box {
     }
 
     private void sealAndStop(String incarnation, String cause, boolean crashed) {
-        Context last = polling.context();
+        Context last = running.context();
         OwnSeal.seal(last, profile.box(), incarnation, cause, crashed, this::stop);
         last.after(LAST_SEAL_PATIENCE, this::stop);
     }
 
     private void stop() {
-        polling.close();
+        running.close();
         follower.stop();
         requireNonNull(drained).run();
     }
@@ -307,8 +266,7 @@ public final class Box {
 
         @Override
         public void resumed() {
-            lastOutage = context.now();
-            schedulePoll();
+            polling.outageEnded();
         }
     }
 }

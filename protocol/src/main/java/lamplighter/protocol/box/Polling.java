@@ -1,0 +1,93 @@
+package lamplighter.protocol.box;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+
+/** Reads the roster unprompted: seldom as a rule, and sooner while the box expects news and the bucket has room. */
+final class Polling {
+
+    /** What the box is waiting to read. */
+    enum Awaited {
+        NOTHING,
+        FIRST_ADMISSION,
+        READMISSION,
+        NEW_HEIRS
+    }
+
+    private static final Duration EAGER = Duration.ofMillis(300);
+
+    /** Deaths during an outage are sealed soon after it, and must be known within 15 s of its end. */
+    private static final Duration HURRIED = Duration.ofSeconds(4);
+
+    private static final Duration AFTER_OUTAGE = Duration.ofSeconds(15);
+
+    private final Scope scope;
+    private final Context context;
+    private final RosterFollower follower;
+    private final Supplier<Awaited> awaited;
+    private final Runnable read;
+
+    private Scheduler.Timer next = Scheduler.Timer.NONE;
+    private Duration eager = EAGER;
+    private LocalTick lastOutage = LocalTick.LONG_AGO;
+
+    Polling(Scope scope, RosterFollower follower, Supplier<Awaited> awaited, Runnable read) {
+        this.scope = scope;
+        this.context = scope.context();
+        this.follower = follower;
+        this.awaited = awaited;
+        this.read = read;
+    }
+
+    void poll() {
+        LocalTick began = context.now();
+        follower.refresh(scope.whileOpen(() -> {
+            if (context.elapsed(began, HURRIED)) {
+                lastOutage = context.now();
+            }
+            schedule();
+            read.run();
+        }));
+    }
+
+    /** The box expects the roster to change on its account, so it looks soon, and then ever less often. */
+    void expectNews() {
+        eager = EAGER;
+        schedule();
+    }
+
+    void outageEnded() {
+        lastOutage = context.now();
+        schedule();
+    }
+
+    private void schedule() {
+        next.cancel();
+        next = context.after(Spans.times(period(), context.random().nextDouble(0.9, 1)), this::poll);
+        eager = Spans.min(Timings.LONGEST_POLL, eager.multipliedBy(2));
+    }
+
+    private Duration period() {
+        Timings timings = follower.roster().timings();
+        boolean mayHurry = !context.climate().throttling(context.now());
+        return switch (awaited.get()) {
+            // The roster does not show how many others are joining too, so its size says nothing of the load.
+            case FIRST_ADMISSION -> mayHurry ? Spans.min(eager, HURRIED) : Timings.LONGEST_POLL;
+            // It still owes the deadlines, and must not sleep through the end of a throttle.
+            case READMISSION -> mayHurry ? Spans.min(eager, HURRIED) : HURRIED;
+            case NEW_HEIRS -> Spans.min(eager, timings.rosterPoll());
+            case NOTHING -> {
+                Duration usual =
+                        mayHurry && follower.roster().isUnplaced() ? timings.firstPoll() : timings.rosterPoll();
+                yield mayHurry && !context.elapsed(lastOutage, AFTER_OUTAGE) ? Spans.min(usual, HURRIED) : usual;
+            }
+        };
+    }
+}
