@@ -52,6 +52,21 @@ public final class Futures {
         return result;
     }
 
+    /** What the wish throws fails the future. */
+    public static CompletableFuture<Void> amend(Context context, String key, Amendment.Wish wish) {
+        var result = new CompletableFuture<Void>();
+        Amendment.Wish caught = found -> {
+            try {
+                return wish.over(found);
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+                return Optional.empty();
+            }
+        };
+        Amendment.start(context, key, caught, _ -> result.complete(null));
+        return result;
+    }
+
     public static CompletableFuture<Void> delete(Context context, String key) {
         var result = new CompletableFuture<Void>();
         Reading.delete(context, key, () -> result.complete(null));

@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
-import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.calls.Amendment;
 import lamplighter.protocol.calls.Reading;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
@@ -64,25 +65,19 @@ public final class EdgeDirectory {
 
     /** Publishes the edge's key in place of any other under its name, unless it is there already. */
     public static void publish(Context context, EdgeProfile edge, Runnable done) {
-        Reading.object(context, KEY, found -> publishOver(context, edge, found, done));
+        Amendment.start(context, KEY, found -> listing(context, edge, found), _ -> done.run());
     }
 
-    private static void publishOver(Context context, EdgeProfile edge, GetResult.@Nullable Found found, Runnable done) {
+    private static Optional<Write> listing(Context context, EdgeProfile edge, GetResult.@Nullable Found found) {
         var edges = new ArrayList<>(edgesIn(found));
         if (edges.contains(edge)) {
-            done.run();
-            return;
+            return Optional.empty();
         }
         edges.removeIf(other -> other.name().equals(edge.name()));
         edges.add(edge);
         var listing =
                 new Listing(context.uniqueId(), edges.subList(Math.max(0, edges.size() - MOST_EDGES), edges.size()));
-        Pursuit.start(context, new Write(KEY, found == null ? null : found.tag(), Json.encode(listing)), outcome -> {
-            switch (outcome) {
-                case Pursuit.Landed _ -> done.run();
-                case Pursuit.Lost lost -> publishOver(context, edge, lost.current(), done);
-            }
-        });
+        return Optional.of(new Write(KEY, found == null ? null : found.tag(), Json.encode(listing)));
     }
 
     private static List<EdgeProfile> edgesIn(GetResult.@Nullable Found found) {

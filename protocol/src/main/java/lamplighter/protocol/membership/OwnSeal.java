@@ -1,11 +1,9 @@
 package lamplighter.protocol.membership;
 
+import java.util.Optional;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.calls.Pursuit;
-import lamplighter.protocol.calls.Reading;
-import org.jspecify.annotations.Nullable;
+import lamplighter.protocol.calls.Amendment;
 
 /** Seals one's own incarnation, with no wait (rule 6). The caller must have confirmed that its apps have stopped. */
 public final class OwnSeal {
@@ -19,32 +17,17 @@ public final class OwnSeal {
     /** Done once the beat is sealed, or is no longer this incarnation's: a successor's is never touched. */
     public static void seal(
             Context context, String box, String incarnation, String cause, boolean crashed, Runnable done) {
-        Reading.object(context, Beat.key(box), found -> sealOver(context, found, incarnation, cause, crashed, done));
-    }
-
-    private static void sealOver(
-            Context context,
-            GetResult.@Nullable Found found,
-            String incarnation,
-            String cause,
-            boolean crashed,
-            Runnable done) {
-        Beat beat = found == null ? null : Beat.decode(found.body()).orElse(null);
-        if (found == null || beat == null || !beat.incarnation().equals(incarnation) || beat.isSealed()) {
-            done.run();
-            return;
-        }
-        Pursuit.start(context, beat.sealed(context.uniqueId(), cause, crashed).replacing(found.tag()), outcome -> {
-            switch (outcome) {
-                case Pursuit.Landed _ -> {
-                    context.report(
-                            Event.SEALED_SELF,
-                            "sealed incarnation %s of %s: %s"
-                                    .formatted(incarnation, beat.profile().box(), cause));
-                    done.run();
-                }
-                case Pursuit.Lost lost -> sealOver(context, lost.current(), incarnation, cause, crashed, done);
+        Amendment.Wish seal = found -> found == null
+                ? Optional.empty()
+                : Beat.decode(found.body())
+                        .filter(beat -> beat.incarnation().equals(incarnation) && !beat.isSealed())
+                        .map(beat ->
+                                beat.sealed(context.uniqueId(), cause, crashed).replacing(found.tag()));
+        Amendment.start(context, Beat.key(box), seal, landed -> {
+            if (landed) {
+                context.report(Event.SEALED_SELF, "sealed incarnation %s of %s: %s".formatted(incarnation, box, cause));
             }
+            done.run();
         });
     }
 }

@@ -6,11 +6,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.time.StoreTime;
-import org.jspecify.annotations.Nullable;
 
 /** What operators do to beats: read them, bar them, and seal them once their leases have run out. */
 record Beats(Session session) {
@@ -53,18 +51,11 @@ record Beats(Session session) {
     }
 
     private CompletableFuture<Void> rewrite(String box, Function<GetResult.Found, Optional<Beat>> change) {
-        return Futures.object(session.context(), Beat.key(box))
-                .thenCompose(found -> rewrite(found.orElse(null), change));
-    }
-
-    private CompletableFuture<Void> rewrite(
-            GetResult.@Nullable Found found, Function<GetResult.Found, Optional<Beat>> change) {
-        Beat wanted = found == null ? null : change.apply(found).orElse(null);
-        if (found == null || wanted == null) {
-            return Futures.done();
-        }
-        return Futures.write(session.context(), wanted.replacing(found.tag()))
-                .thenCompose(outcome ->
-                        outcome instanceof Pursuit.Lost lost ? rewrite(lost.current(), change) : Futures.done());
+        return Futures.amend(
+                session.context(),
+                Beat.key(box),
+                found -> found == null
+                        ? Optional.empty()
+                        : change.apply(found).map(beat -> beat.replacing(found.tag())));
     }
 }

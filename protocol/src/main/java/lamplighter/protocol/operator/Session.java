@@ -186,9 +186,7 @@ final class Session {
     private Roster trustedRoster() {
         String damage = rosters.damage();
         if (damage != null) {
-            throw damage.contains("lamplighter ") || damage.contains("upgrade")
-                    ? new OperatorException(OperatorException.Kind.UNUSABLE, damage)
-                    : OperatorException.damage(damage);
+            throw new OperatorException(OperatorException.Kind.UNUSABLE, damage);
         }
         return rosters.roster();
     }

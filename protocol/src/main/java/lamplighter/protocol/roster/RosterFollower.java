@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * before the read began is {@linkplain #damage damage}, and stays so until {@code recover} has raised the floor.
  */
 public final class RosterFollower {
+    private static final String REMEDY = "; run 'lamplighter recover'";
 
     private final Context context;
     private final Runnable changed;
@@ -61,7 +62,7 @@ public final class RosterFollower {
         return roster;
     }
 
-    /** Why nothing may be served: this node found damage, or the roster says that another did. Any thread may ask. */
+    /** Why nothing may be served, and what to do: this node found damage, or the roster says that another did. Any thread may ask. */
     public @Nullable String damage() {
         return damage != null ? damage : roster.halt();
     }
@@ -153,7 +154,7 @@ public final class RosterFollower {
     /** Stops trusting the bucket, on evidence that it has gone backwards, and halts the fleet through the roster. */
     public void distrust(String reason) {
         if (damage == null) {
-            damage = reason + "; run 'lamplighter recover'";
+            damage = reason + REMEDY;
             tag = null;
             context.report(Event.DAMAGE_FOUND, damage);
             changed.run();
@@ -181,7 +182,8 @@ public final class RosterFollower {
             formatChecked = true;
             readHead();
         } else {
-            unusable(objection);
+            refuseToStart(objection);
+            finish();
         }
     }
 
@@ -294,12 +296,19 @@ public final class RosterFollower {
             if (first) {
                 refresh(() -> {}); // Read it whole, to halt it.
             }
-        } else if (!reason.equals(damage)) { // Nothing was trusted yet, so the first good read clears this.
-            damage = reason;
-            context.report(Event.BUCKET_UNUSABLE, reason);
-            changed.run();
+        } else {
+            refuseToStart(reason + REMEDY);
         }
         finish();
+    }
+
+    /** Nothing was trusted yet, so the first good read clears this. */
+    private void refuseToStart(String objection) {
+        if (!objection.equals(damage)) {
+            damage = objection;
+            context.report(Event.BUCKET_UNUSABLE, objection);
+            changed.run();
+        }
     }
 
     private void finish() {

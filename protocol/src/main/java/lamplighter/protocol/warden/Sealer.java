@@ -16,16 +16,14 @@ import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.witness.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
-/** Seals the beats that have fallen silent (rules 5 and 6), and reads those that have news for the roster. */
+/** Seals the beats that have fallen silent (rules 5 and 6). */
 final class Sealer {
-    /** A beat whose signal stays at odds with the roster is read again no more often than this. */
-    private static final Duration REREAD = Duration.ofSeconds(3);
-
     /** A beat that has stood for this long is read, since it may state a shorter lease than today's. */
     private static final Duration READ_SILENT = Duration.ofSeconds(8);
 
     private final Context context;
     private final Watch watch;
+    private final News news;
     private final Grace grace;
     private final Withdrawals withdrawals;
     private final String self;
@@ -33,6 +31,7 @@ final class Sealer {
     Sealer(Context context, Watch watch, Grace grace, Withdrawals withdrawals, String self) {
         this.context = context;
         this.watch = watch;
+        news = new News(context, watch);
         this.grace = grace;
         this.withdrawals = withdrawals;
         this.self = self;
@@ -49,10 +48,7 @@ final class Sealer {
                 continue;
             }
             Member member = watch.member(sighting.box);
-            if (hasNews(sighting, member)) {
-                if (context.elapsed(sighting.signalSince, deference)) {
-                    watch.read(sighting);
-                }
+            if (news.fetch(sighting, member, deference)) {
                 continue;
             }
             Silence silence = sighting.silence;
@@ -90,24 +86,6 @@ final class Sealer {
             }
         }
         return now.plus(READ_SILENT);
-    }
-
-    private boolean hasNews(Sighting sighting, @Nullable Member member) {
-        boolean asExpected = member == null
-                ? Beat.signalsSeal(sighting.signal) || sighting.signal == Sighting.ABSENT
-                : sighting.signal == member.state().signal();
-        Sighting.Read read = sighting.read;
-        if (asExpected) {
-            return false;
-        } else if (read == null || (member != null && read.epoch() < member.admitted() && !holds(read, member))) {
-            return true;
-        }
-        boolean sameSignal = read.beat() != null && read.beat().signal() == sighting.signal;
-        return !sighting.isRead() && (!sameSignal || context.elapsed(read.at(), REREAD));
-    }
-
-    private static boolean holds(Sighting.Read read, Member member) {
-        return read.beat() != null && read.beat().incarnation().equals(member.incarnation());
     }
 
     /** Whether the bucket has worked for long enough since the box's next beat fell due. */
