@@ -93,8 +93,9 @@ final class Sighting {
     /** The version just seen is an eviction, written over this one. */
     void bars(Silence lastBeat) {
         barred = lastBeat.tag();
-        recall(lastBeat);
+        // Our own watch first: it may know that the version is not as old as it seems.
         recall(others.getOrDefault(lastBeat.tag(), lastBeat));
+        recall(lastBeat);
     }
 
     void sawNothing(LocalTick now) {

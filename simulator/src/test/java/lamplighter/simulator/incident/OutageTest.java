@@ -11,6 +11,8 @@ import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the fleet does when the whole bucket has been away, and returns. */
 class OutageTest extends Incident {
@@ -48,8 +50,9 @@ class OutageTest extends Incident {
         assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(20);
     }
 
-    @Test
-    void aBeatThatWentBackIsNotDatedByItsOldBearings() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBeatThatWentBackIsNotDatedByItsOldBearings(boolean evicted) {
         open(8, 0, 32, lease(20));
         runFor(40);
         BoxMachine box = bystanders().getFirst();
@@ -63,6 +66,10 @@ class OutageTest extends Incident {
         Map<String, StoredObject> objects = yard.store().shelf().backup();
         objects.put(key, old);
         yard.store().shelf().restore(objects);
+        if (evicted) {
+            runFor(1);
+            yard.operator().evict(box.name());
+        }
         runUntil(() -> warden.agent().box().roster().members().size() == 7);
 
         assertThat(serves(box)).isFalse();
