@@ -13,11 +13,13 @@ public final class Climate {
     /** Throttling that is over sooner is a burst, which retries absorb. Longer leases would only slow the next failover. */
     private static final Duration SUSTAINED = Duration.ofSeconds(2);
 
+    private static final Duration LATELY = Duration.ofSeconds(5);
     private static final Duration SHORTEST_MEMORY = Duration.ofSeconds(8);
     private static final Duration LONGEST_MEMORY = Duration.ofSeconds(30);
 
     private double latencyNanos = 50e6;
     private double throttledShare;
+    private LocalTick throttledAt = LocalTick.LONG_AGO;
     private LocalTick spellBegan = LocalTick.LONG_AGO;
     private LocalTick spellEnds = LocalTick.LONG_AGO;
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
@@ -41,6 +43,7 @@ public final class Climate {
 
     /** The longer a spell has lasted, the longer it is remembered. */
     private void noteThrottling(LocalTick now) {
+        throttledAt = now;
         if (!now.isBefore(spellEnds)) {
             spellBegan = now;
         }
@@ -65,9 +68,9 @@ public final class Climate {
         return now.isBefore(throttlingUntil);
     }
 
-    /** Whether it has throttled at all, even in a burst. Work that is only a precaution should stop. */
+    /** Whether it has throttled in the last few seconds, even in a burst. Work that is only a precaution should stop. */
     public boolean throttledLately(LocalTick now) {
-        return now.isBefore(spellEnds);
+        return now.isBefore(throttledAt.plus(LATELY));
     }
 
     /** Why the latest call failed, or null if it was answered. */

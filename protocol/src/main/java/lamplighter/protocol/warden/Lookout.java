@@ -95,13 +95,26 @@ final class Lookout {
             }
         }
         looking = lot * listed.size() * listed.size() < REQUESTS_AT_STAKE
-                && !context.climate().throttledLately(context.now())
                 && (!found.isEmpty() || context.now().isBefore(spellEnds));
-        workUndone = looking && found.stream().anyMatch(suspects::contains);
+        workUndone = looking && !isThrottled() && found.stream().anyMatch(suspects::contains);
         suspects = looking ? found : Set.of();
         if (looking) {
-            context.after(LOOK_AGAIN, this::look);
+            context.after(LOOK_AGAIN, this::lookAgain);
         }
         looked.run();
+    }
+
+    private void lookAgain() {
+        if (isThrottled()) {
+            workUndone = false;
+            context.after(LOOK_AGAIN, this::lookAgain);
+        } else {
+            look();
+        }
+    }
+
+    /** More wardens would then only crowd out the beats. */
+    private boolean isThrottled() {
+        return context.climate().throttledLately(context.now());
     }
 }

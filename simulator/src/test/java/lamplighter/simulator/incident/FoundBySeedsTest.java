@@ -6,10 +6,14 @@ import java.util.List;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.roster.RosterHead;
 import lamplighter.simulator.check.Life;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.store.Shelf;
+import lamplighter.simulator.store.StoredObject;
+import lamplighter.simulator.store.Uplink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,18 +130,29 @@ class FoundBySeedsTest extends Incident {
     }
 
     @Test
-    void wardensThatDieAfterOnePulseDoNotCostAnElection() {
+    void wardensThatEachDieAfterOnePulseDoNotPutOffASeal() {
         open(8, 0);
         BoxMachine dead = bystanders().getFirst();
+        BoxMachine survivor = bystanders().getLast();
         Life life = lifeOf(dead);
         dead.powerOff();
         yard.store().goAway(seconds(60), false);
-        runFor(63);
+        runFor(60);
 
-        wardens().forEach(Machine::powerOff);
+        survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every election.
+        yard.store().shelf().watch(new Shelf.Watcher() {
+            @Override
+            public void written(Uplink writer, String key, StoredObject before, StoredObject after) {
+                allBut(survivor).stream()
+                        .filter(box -> box.uplink() == writer && key.equals(RosterHead.KEY))
+                        .forEach(Machine::powerOff);
+            }
 
-        assertThat(isMember(life)).isTrue();
-        assertThat(runUntil(() -> !isMember(life))).isLessThan(6);
+            @Override
+            public void damaged(String key, StoredObject after) {}
+        });
+
+        assertThat(runUntil(life::isSealed)).isLessThan(10);
     }
 
     @Test
@@ -232,5 +247,28 @@ class FoundBySeedsTest extends Incident {
         yard.store().shelf().stepClock(seconds(60)); // So that no beat can be dated.
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(27);
+    }
+
+    @Test
+    void aSurvivorStepsInForACrashLooperSoonAfterAThrottle() {
+        open(6, 0, 6, lease(20));
+        BoxMachine looper = wardens().getFirst();
+        BoxMachine survivor = bystanders().getFirst();
+        List<BoxMachine> others =
+                allBut(looper).stream().filter(box -> box != survivor).toList();
+        List<Life> dead = others.stream().map(this::lifeOf).toList();
+        yard.store().throttle(9, seconds(30));
+        runFor(30);
+        survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every election.
+
+        others.forEach(Machine::powerOff);
+        yard.store().shelf().stepClock(seconds(60)); // So that no beat can be dated.
+        for (int crash = 0; crash < 7; crash++) {
+            looper.kill();
+            looper.start();
+            runFor(5);
+        }
+
+        assertThat(dead).allMatch(Life::isSealed);
     }
 }
