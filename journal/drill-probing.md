@@ -68,3 +68,13 @@ Two drills watched one fleet of 20 boxes, as above, with no audit log for the at
   the recovery. It now ends at the first stored beat.
 - At 100 boxes to a process, `churn` gave each pool 104 boxes in processes of their own, where the fleet needed 100 in all to round off
   the drain. Those 312 agents and guards take 30 GB.
+- An agent's live heap seemed to grow from 0.2 to 10 MB in ten minutes. The gauge left out an old generation that had never been collected.
+
+**Agent crashes, four at once,** seemed to take 3.4 s where one took 1.0 s. The number was not the cause: one such event of `random-mix`
+falls inside a `slow_bucket` of 500 ms, and a slowed heir needs three round trips to claim.
+
+| four at once | crashes | boxes | dark p99 | roster to claim, p99 |
+|---|---|---|---|---|
+| healthy bucket | 40 | 600 | 1.28 s | 0.78 s |
+| healthy bucket | 48 | 24 | 1.11 s | 0.60 s |
+| half the boxes slowed by 500 ms | 16 | 24 | 3.32 s | 2.11 s |

@@ -10,7 +10,6 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 
 /** The process's memory, threads and descriptors. JMX costs an agent about a megabyte, so nothing touches it before the first scrape. */
 final class ProcessMetrics {
@@ -58,12 +57,21 @@ final class ProcessMetrics {
     }
 
     /** Each generation counts as its own last collection left it, so garbage that awaits one does not. */
-    private static long liveBytes() {
+    static long liveBytes() {
         return ManagementFactory.getMemoryPoolMXBeans().stream()
-                .map(MemoryPoolMXBean::getCollectionUsage)
-                .filter(Objects::nonNull)
-                .mapToLong(MemoryUsage::getUsed)
+                .mapToLong(ProcessMetrics::liveBytes)
                 .sum();
+    }
+
+    /** An agent's old generation, the only one with a threshold, may go uncollected for long. Then all of it counts. */
+    private static long liveBytes(MemoryPoolMXBean pool) {
+        MemoryUsage collected = pool.getCollectionUsage();
+        if (collected == null) {
+            return 0;
+        }
+        return collected.getUsed() == 0 && pool.isUsageThresholdSupported()
+                ? pool.getUsage().getUsed()
+                : collected.getUsed();
     }
 
     private static double directBytes() {

@@ -129,10 +129,19 @@ class NodeTest {
         assertThat(child.waitFor()).isZero();
     }
 
+    @Test
+    void theLiveHeapCountsAnOldGenerationThatHasNeverBeenCollected() throws Exception {
+        Process child = child("hoard");
+        assertThat(Long.parseLong(child.inputReader(UTF_8).readLine())).isNotNegative();
+    }
+
     private static Process child(String mode) throws IOException {
         return new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "--enable-native-access=ALL-UNNAMED",
+                        "-XX:+UseSerialGC", // As in an agent.
+                        "-Xms128m",
+                        "-Xmn6m",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Child.class.getName(),
@@ -158,6 +167,10 @@ class NodeTest {
                             })
                             .join();
                 }
+                return;
+            } else if (arguments[0].equals("hoard")) {
+                var hoard = new byte[20 << 20];
+                System.out.println(ProcessMetrics.liveBytes() - hoard.length);
                 return;
             } else {
                 System.out.println("waiting");

@@ -35,10 +35,11 @@ final class GrowthFigures implements Figures {
             return early != Long.MAX_VALUE && late != Long.MAX_VALUE;
         }
 
-        /** Memory may rise by a tenth or 2 MB, and a count by 2% or 4, whichever is more. */
+        /** Pools of connections and threads come and go, so a process has more slack than the bucket. */
         boolean grew(String measure) {
-            return late - early
-                    > (measure.endsWith("_bytes") ? Math.max(early / 10, 2_000_000) : Math.max(early / 50, 4));
+            long rise = late - early;
+            return rise > early / (measure.equals(OBJECTS) ? 50 : 10)
+                    && rise > (measure.endsWith("_bytes") ? 2_000_000 : 4);
         }
     }
 
