@@ -32,6 +32,15 @@ class SimulateTest {
     }
 
     @Test
+    void probesThroughAnEdgeThatLostPowerAreNotCountedAsDark() {
+        assertThat(simulate("scenario", "../scenarios/second-deaths.json", "--boxes", "30", "--hostnames", "60"))
+                .isZero();
+
+        // They would count until the end of the run, at 85 s.
+        assertThat(output.toString()).containsPattern("dark time .* max 1?[0-9]\\.");
+    }
+
+    @Test
     void aMisspeltSettingIsWrongUsage() {
         assertThat(simulate("scenario", SMALL, "--set", "leese=4s")).isEqualTo(2);
         assertThat(output.toString()).contains("leese=4s is no setting");

@@ -92,10 +92,12 @@ final class Darkness implements History {
         }
     }
 
-    /** One that never recovered counts until now. */
+    /** One that never recovered counts until now, unless its edge has lost power. */
     Spread dark() {
         long now = yard.world().now();
-        return Spread.of(probes.stream().map(probe -> (probe.servedAt < 0 ? now : probe.servedAt) - probe.since));
+        return Spread.of(probes.stream()
+                .filter(probe -> probe.servedAt >= 0 || probe.edge.isPowered())
+                .map(probe -> (probe.servedAt < 0 ? now : probe.servedAt) - probe.since));
     }
 
     Spread rebound() {

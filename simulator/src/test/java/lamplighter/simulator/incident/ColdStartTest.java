@@ -3,6 +3,7 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
@@ -38,16 +39,22 @@ class ColdStartTest extends Incident {
     @Test
     void aSecondHeirReadsAndSoFindsThatTheBindingIsGone() {
         startBoxes(EnumSet.of(Oddity.IF_MATCH_CREATES));
-        allBut(yard.boxes().getFirst()).forEach(box -> box.uplink().delayRequests("get roster", LOST, seconds(8)));
+        BoxMachine first = wardens().getLast();
+        // The bystanders miss the epoch that names the first heirs.
+        bystanders().forEach(box -> box.uplink().delayRequests("get roster", LOST, seconds(12)));
         yard.importHostnames();
-        runUntil(() -> serves(yard.boxes().getFirst()));
-        int slot = yard.boxes().getFirst().agent().wouldServe().getFirst().slot();
+        runUntil(() ->
+                first.agent().wouldServe().size() == HOSTNAMES / yard.boxes().size());
+        List<String> keys = first.agent().wouldServe().stream()
+                .map(tenure -> Binding.key(tenure.slot()))
+                .toList();
 
-        yard.boxes().getFirst().kill();
-        yard.store().shelf().lose(Binding.key(slot));
+        first.kill();
+        keys.forEach(yard.store().shelf()::lose);
+        runFor(30);
 
-        runUntil(() -> count(Event.SLOT_DAMAGED) > 0);
-        assertThat(yard.store().shelf().peek(Binding.key(slot))).isNull();
+        assertThat(yard.store().shelf().keysUnder(Binding.PREFIX)).doesNotContainAnyElementsOf(keys);
+        assertThat(count(Event.SLOT_DAMAGED)).isEqualTo(keys.size());
     }
 
     @Test
