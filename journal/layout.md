@@ -42,5 +42,40 @@ its own, and the limit can be raised on a running fleet.
 - **A hostname's generation is its slot's.** Offsets for each app would have spared the neighbours a restart when a hostname is
   re-added or replaced, at the price of a second counter in every check.
 - **One hot app cannot be moved alone**, or kept in one pool, once it shares a slot. A slot can be, since the roster records each heir.
-- **Cold start pays three requests a slot.** The operator creates the object, so that a missing one is always damage. That is why
-  the 25 s target is missed.
+- **Cold start pays two requests a slot, or three.** The operator creates the object, so that a missing one is always damage.
+  See below.
+
+## Cold start without the read
+
+Up to 4bc8481 each slot cost a create, a read and a claim, and an heir with no edge to tell it learnt at its next poll.
+
+| 600 boxes, 40,000 hostnames | simulated | drill |
+|---|---|---|
+| Create, read, claim (4bc8481) | | 31.9 to 32.4 s, a process for each box |
+| The first heir claims against the blank object's tag | 23.7 s | |
+| And boxes poll every 2 s until slots are first placed (bc873a2) | 18.5 to 19.9 s | 20.0 s, 100 boxes to a process |
+
+At 3,000 boxes and a million hostnames the drill took 57.7 s, of which the import was 32.5 s. That was on one busy machine, 100 boxes
+to a process. The earlier 70 s was on separate machines.
+
+The operator checks that every tag it got back is the body's MD5, and only then says in the roster how it made the objects. So no
+claim is wasted on a store with other tags, and 0.1.0 skips the field. The claim is conditional like any other.
+
+One case needs care. Where `If-Match` creates a missing key, an unread claim would hide a deleted binding. So the roster forgets the
+blanks as soon as one of those slots gets a second heir or an order. A first heir that has not yet heard of the second can still
+recreate a binding that was deleted meanwhile. A claim that reads has the same gap, between its read and its write, but a shorter one.
+
+Not built: letting the heir create the object, at one request a slot. A 0.1.0 box would take the missing object for damage.
+
+## Why 65,536 slots broke
+
+It is the throttle, and no defect. At 3,000 boxes, beats and polls leave 1,260 requests a second. Even unread, 65,536 first claims
+take 52 s after a poll of up to 10 s. Simulated at bc873a2, under a budget of 3,000:
+
+| slots | one survivor of 600 has rebound all | cold start at the growth size |
+|---|---|---|
+| 32,768 | 43.2 s | Not run |
+| 65,536 | Not within 65 s | 63 s from the import's end, which breaks the 60 s promise |
+
+So the commands warn above 11 slots for each request a second. They refuse more than 65,536, the largest power of two at which a lone
+survivor's word always fits a link message. Splitting the word was rejected: a 0.1.0 edge takes the first word on a link as complete.

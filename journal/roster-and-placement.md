@@ -26,6 +26,11 @@ At 3,000 boxes the roster is some hundreds of kilobytes. The head holds the last
 written off the failover's path. A quiet fleet of 600 reads 1.1 MB a second from the bucket, listings included (simulated).
 Every box still holds every member, since each must be able to say who is alive.
 
+Applying a change once cost every box a copy and two scans of all slots, a tree of all members, and three hashes of each name.
+Ranking wardens and hashing names alone took 15% of a simulated growth run. Versions of the roster now share pages of 64 slots,
+`Roster.movesSince` looks only into pages that differ, and only newcomers are ranked against the sitting wardens (0fd7896). Comparing pages works across skipped
+epochs and snapshots, which reading the `Change`s would not. What is left for each epoch is a flat copy of the page pointers, and of the member pointers if members changed.
+
 The head also names its last 32 writes. A restored bucket that has since been written again can reach a higher revision,
 and is still told from the true successor.
 
@@ -46,4 +51,13 @@ separate machines. The cost is edges × boxes connections, and a new edge must o
   is overdue and has not beaten since (6257cc4). In the model the slowest rebinding fell from 15.7 s to 12.0 s.
 - **Too many moves under throttling.** At 1,500 boxes the model made 8,137 moves for about 5,500 orphans. We guessed that this rule
   was passing over heirs that were only late, limited it to eight heirs at a time, and slowed the claims (a71de5b). That left 6,697, so the
-  guess explains part of it at best.
+  guess explains part of it at best. Traces later showed three causes, all from taking a slow beat for a late one. A throttled box beats every 6 s,
+  and a warden that is not throttled itself expects one within 2.8 to 3.8 s. bc873a2 answers each:
+
+  | cause | seen at 4bc8481 | now |
+  |---|---|---|
+  | The first placement skipped boxes that had just come through the throttle. | The fullest of 1,500 boxes held 2.2 to 3.3 times the mean, and levelling ran on through the failover. | It skips nobody for being late. |
+  | Orphans passed on from live heirs. | 18 slots at the growth size | The warden first reads which lease the heir stated. |
+  | Boxes that were skipped during the failover were levelled up from live ones. | 13 slots | A box may be a third under its share. |
+
+  Three seeds at 1,500 boxes then moved exactly the 5,457 orphans. A growth drill moved 331,649 hostnames, none of them a live box's.
