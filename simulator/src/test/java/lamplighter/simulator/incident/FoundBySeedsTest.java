@@ -139,6 +139,7 @@ class FoundBySeedsTest extends Incident {
         yard.store().goAway(seconds(60), false);
         runFor(60);
 
+        wardens().forEach(Machine::powerOff);
         survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every election.
         yard.store().shelf().watch(new Shelf.Watcher() {
             @Override
