@@ -18,7 +18,7 @@ a late beat and a seal cannot both win. Nobody acts on a private opinion of who 
 | Stamps with a 2 s margin | 2.6 s on average, in the timing model that preceded the code; not built | A forward step of the store's clock seals live boxes |
 | Stamps, and watching the same version for a whole lease | 0.36 s at the median and 0.91 s at p99, from last beat to seal, on separate machines | A new warden must watch from the start |
 
-We chose the watch. Its weakness is met by two backup wardens that watch all the time, and by the `Logbook` and `Glance`
+We chose the watch. Its weakness is met by two backup wardens that watch all the time, and by the `Logbook`, `Recollection` and `Lookout`
 that the simulator's failures led to (see [simulation](simulation.md)). 
 
 **A wrong turn.** A backward step of the store's clock blocked every seal. The first fix (9b35836) sealed on the watch alone

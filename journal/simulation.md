@@ -22,7 +22,7 @@ None broke safety. The first 1,000 seeds had 22 missed deadlines.
 |---|---|---|
 | No seal for minutes after the store's clock stepped back. | The stamp lay in the future. | `Silence` moves the stamp back with the clock. |
 | Dead wardens went unnoticed while an operator added hostnames. | Any write of the roster counted as a pulse. | Only wardens' writes count. |
-| With a 20 s lease, a death took over 45 s when the wardens died just before the seal. | Each new warden began its watch afresh. | `Logbook` hands the watch on; `Glance` starts one before a takeover. |
+| With a 20 s lease, a death took over 45 s when the wardens died just before the seal. | Each new warden began its watch afresh. | `Logbook` hands the watch on; `Lookout` starts one before a takeover. |
 | A volunteer stood down after an outage, or after a restart, and waited out its own pulse. | It took its own write for another warden's. | `RosterFollower.isKeptHere`. |
 | A member outlived its death by over 45 s in a crash loop. | Its successors remembered only four predecessors. | They remember all since the last one admitted, up to 32. |
 | A box 6 s from the bucket beat for ever, never served, and kept its slots. | The roster read that ends a lapse always came too late. | It reports itself unwell, and restarts if it holds slots. |
@@ -31,13 +31,39 @@ None broke safety. The first 1,000 seeds had 22 missed deadlines.
 | A live box was sealed after an outage, under a tight throttle. | The warden's own beats got through by luck. | Any throttling that it sees discounts the grace. |
 | A lone survivor in a brown-out missed the 15 s after an outage. | Slow time counted for as little as throttled time. | It counts for 0.45, not 0.3. |
 
+### The last failures in 100,000 seeds
+
+Fourteen failures in 100,000 seeds were too few to work on. A throwaway copy of `Trial` with 3 to 8 boxes, 16 to 30 faults and more 20 s
+leases ran 280 seeds a second on ten cores, and failed 11 of 20,000. Running each scripted incident under many seeds showed which
+tests passed by luck.
+
+| what happened | cause | fix |
+|---|---|---|
+| The fleet halted on a sound bucket. | An overtaken beat landed after its key was collected, on a store whose `If-Match` creates. Its box saw its number go back. | `Strays` remembers which numbers never landed. |
+| A live box was sealed after an outage, under a tight throttle: 19 of 300 runs of one incident. | A warden earned its grace in the 2 s before `Climate` calls it throttling. | A burst counts too: 0 of 300. |
+| `recover` never ended. | Each stray beat cost another 22 s. If an old disk undid its halt, it barred new members for ever. | Two passes are enough, and it fails once its halt or a bar is undone. |
+| An edge refused everything after a second `recover`. | With the store's clock behind, the new catalog was one version on, and looked like a rival history. | `recover` skips a version. |
+| No seal while a warden pulsed. | It could write the roster, but not list, read or beat. | A stalled warden does not pulse. |
+| No seal while wardens died in turn, or a crash looper led. | Each pulse put off the election by 8 s. | `Lookout` steps in on seeing a death left undone. |
+| A survivor watched one beat for a lease again and again. | The watch died with the shift or the incarnation. After a step back of the store's clock, the logbook's entries did not count. | `Recollection` belongs to the agent, and both carry the age by the store's clock. |
+| A survivor that woke after a step back waited 8 s. | The roster's stamp lay in the future, and so looked fresh. | It counts as old. |
+| A survivor waited for its name, and sealed nobody. | Its dead twin or predecessor held the name, and a warden needed a beat to earn its grace. | It writes a `Probe` instead. |
+| A box slept through the end of a throttle. | Joiners poll every 10 s under one. | One that is joining again polls every 4 s. |
+| An heir never claimed. | It could beat, and had never heard of its admission. | Wardens mark it unwell after 12 s. |
+| A joiner that had died long before was admitted. | Its successor's beat had the same signal as the old body that a warden held. | The body's own age decides. |
+| Evicting a dead box started its lease again, and `status` lost the cause. | The eviction is a new version of the beat, and the successor replaced the seal before a warden read it. | The eviction names the version that it barred. A joiner's beat carries the cause. |
+
+Two wrong turns. Letting all 30 boxes of a small fleet step in doubled the false seals under a tight throttle, from 20 to 40 in 400 runs, so the
+number is now bounded by the requests at stake. And holding a new agent to the 15 s failed 29 of 12,000 biased seeds, so it keeps its 45 s.
+
+The reference seeds that ran for over 15 minutes were lone survivors, and no livelock: `OneServer` scanned all 16,384 slots after each step.
+It now skips the steps that only served a read.
+
 ## What the design cannot promise
 
-- Nobody seals a beat without watching it for a whole lease, or a step of the store's clock would be unsafe. So "15 s after
-  the bucket's return" holds only for leases up to 8 s, a new agent with no live warden needs a lease of its own, and evicting
-  a dead box starts its lease again.
-- Serial deaths add up. With a 20 s lease, three heirs in a row that die or stall pass 60 s, and so can volunteers that each
-  die before they have written the logbook. The checkers still fail such seeds.
+- A warden that cannot date a beat must watch it for a whole lease, or a step of the store's clock would be unsafe. For it, "15 s after
+  the bucket's return" holds only for leases up to 8 s. A new agent with no live warden may need a lease of its own.
+- Serial deaths add up. With a 20 s lease, three heirs in a row that die or stall can pass 60 s. The checkers still fail such seeds.
 - After data loss, `recover` has only the store's clock. If that has stepped back since the last recovery, the floor is too low.
 - A box that shortens its lease, or names a witness, cannot take back the longer word that it gave a cut-off edge. The edge may
   forward to it after its seal, and its gate refuses.
@@ -49,6 +75,6 @@ None broke safety. The first 1,000 seeds had 22 missed deadlines.
 - Seeds 100,001 to 200,002 at 3304b94 had 15 failures. Two were new, and broke rule 5: on a store whose `If-Match` creates, a joiner
   that slept through its seal and collection was admitted again. It held nothing, so nothing was served twice. d82b59d makes it start anew.
 - Seeds 100,001 to 200,000 at d82b59d had 14: ten missed the 45 s or the after-outage deadline, one the 60 s, and in three `recover` was still
-  running. In the one of those that we traced, admitted beats kept reappearing, and each cost another wait. The eleven were not traced.
+  running. Their causes are in the table above.
 - Of four seeds at the reference size, one missed 60 s, after five losses of a pool in 55 s and a throttle.
 - After 50,000 box names, at five a second, the bucket held the six live beats. One orphan took 62 s on the way.
