@@ -31,6 +31,7 @@ final class Fleet {
     private final Trickle<Contact> untold;
     private final Wardens wardens = new Wardens();
     private Roster roster = Roster.EMPTY;
+    private boolean callsAll;
 
     Fleet(Context context, Function<Member, Contact> contactFor, Consumer<Contact> left) {
         this.contactFor = contactFor;
@@ -63,11 +64,24 @@ final class Fleet {
             if (!contacts.containsKey(member.number())) {
                 Contact contact = contactFor.apply(member);
                 contacts.put(member.number(), contact);
-                unstarted.add(contact);
+                if (callsAll) {
+                    unstarted.add(contact);
+                }
             }
         }
         if (before.epoch() > next.floor()) {
             hintThoseConcerned(before, next);
+        }
+    }
+
+    /** Until now, only the boxes that requests wanted were called. */
+    void callAll() {
+        if (!callsAll) {
+            callsAll = true;
+            roster.members().stream()
+                    .map(this::contact)
+                    .filter(Objects::nonNull)
+                    .forEach(unstarted::add);
         }
     }
 

@@ -35,6 +35,10 @@ public final class Router {
     private static final Duration TICK = Duration.ofMillis(100);
     private static final Duration GATHER = Duration.ofMillis(2);
     private static final Duration REPUBLISH = Duration.ofSeconds(30);
+    /** Once a new edge is ready, the boxes that requests want have this long before it calls the rest. */
+    private static final Duration HEAD_START = Duration.ofMillis(300);
+    /** They are called after this long in any case, though the catalog is still being read. */
+    private static final Duration LATEST_CALL = Duration.ofSeconds(2);
     /** A roster read that has taken this long means that the bucket is away. */
     private static final Duration BUCKET_AWAY = Duration.ofMillis(1200);
     /** After it returns, boxes get this long to resume. */
@@ -57,6 +61,7 @@ public final class Router {
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     private volatile boolean published;
     private boolean started;
+    private boolean wasReady;
     private boolean publishing;
 
     /**
@@ -222,6 +227,10 @@ public final class Router {
         if (published) {
             demand.passOn(roster());
         }
+        if (!wasReady && isReady()) {
+            wasReady = true;
+            context.after(HEAD_START, fleet::callAll);
+        }
         context.after(TICK, this::tick);
     }
 
@@ -249,6 +258,7 @@ public final class Router {
             if (!published) {
                 published = true;
                 rosterChanged();
+                context.after(LATEST_CALL, fleet::callAll);
             }
             context.after(REPUBLISH, this::publish);
         });

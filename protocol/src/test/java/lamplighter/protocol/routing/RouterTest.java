@@ -3,13 +3,49 @@ package lamplighter.protocol.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.roster.Member;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
+    private static final class Unanswered implements Link<ToBox> {
+        @Override
+        public void send(ToBox message) {}
+
+        @Override
+        public void close() {}
+    }
+
+    @Test
+    void aNewEdgeCallsTheBoxThatARequestWantsFirstAndThenAll() {
+        var desk = new Desk(1, 16);
+        desk.add("shop.example", null);
+        desk.startBoxes("a", "b", "c", "d");
+        List<Member> called = new ArrayList<>();
+        Links links = (member, _) -> {
+            called.add(member);
+            return new Unanswered();
+        };
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, _ -> {});
+
+        router.start();
+        desk.bench.runUntil(router::isReady);
+        assertThat(router.route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
+        desk.bench.runFor(Duration.ofMillis(200));
+        assertThat(called)
+                .containsExactly(router.roster().heir(desk.rows().getFirst().slot()));
+
+        desk.bench.runFor(Duration.ofSeconds(1));
+        assertThat(called).containsExactlyInAnyOrderElementsOf(router.roster().members());
+    }
+
     @Test
     void aPreloadedEdgeStaysUnknownUntilItStarts() {
         var desk = new Desk(1, 16);
