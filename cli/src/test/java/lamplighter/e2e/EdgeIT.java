@@ -172,7 +172,7 @@ class EdgeIT {
     }
 
     @Test
-    void theHeapThatHeldRequestsTookIsGivenBack() throws Exception {
+    void theHeapThatHeldRequestsTookIsGivenBackUnderTraffic() throws Exception {
         String committed = "lamplighter_heap_bytes{state=\"committed\"}";
         Daemon edge = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
         List<SocketChannel> clients = new ArrayList<>();
@@ -185,11 +185,16 @@ class EdgeIT {
                 clients.add(offer(edge.listen(), request));
             }
             await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 2000);
-            double peak = metric(edge, committed);
+            assertThat(metric(edge, committed)).isGreaterThan(120e6);
             for (SocketChannel client : clients) {
                 client.close();
             }
-            await().atMost(Duration.ofMinutes(3)).until(() -> metric(edge, committed) < peak / 2);
+            await().atMost(Duration.ofMinutes(6)).until(() -> {
+                for (int i = 0; i < 20; i++) {
+                    send("GET", edge.listen() + "/", "Cookie", "c".repeat(30_000), "");
+                }
+                return metric(edge, committed) <= 96 << 20;
+            });
         } finally {
             edge.powerOff();
         }
