@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Page;
@@ -21,6 +23,7 @@ public final class TrueCatalog {
     private final Yard yard;
     private final Map<String, Row> rows = new HashMap<>();
     private final Map<String, Deletion> deletions = new HashMap<>();
+    private final Set<Row> deletedRows = new TreeSet<>(Row.BY_KEY);
     private long version;
 
     TrueCatalog(Yard yard) {
@@ -44,6 +47,7 @@ public final class TrueCatalog {
     /** A recovery writes every row anew, and whatever the damage left of earlier deletions is unknown. */
     void reread() {
         rows.clear();
+        deletedRows.clear();
         version = 0;
         catchUp();
         deletions.clear();
@@ -69,7 +73,7 @@ public final class TrueCatalog {
     }
 
     private void takeIn(Row row) {
-        if (row.status() == Row.Status.DELETED && row.version() > version) {
+        if (row.version() > version && becomesDeleted(row)) {
             deletions.put(row.app(), new Deletion(row.version(), yard.nextCount()));
         }
         Row known = rows.get(row.hostname());
@@ -77,5 +81,14 @@ public final class TrueCatalog {
         if (known == null || (sameApp ? row.version() >= known.version() : row.isLive())) {
             rows.put(row.hostname(), row);
         }
+    }
+
+    /** The end of a move writes a deleted row again, and that deletes nothing. */
+    private boolean becomesDeleted(Row row) {
+        if (row.status() == Row.Status.DELETED) {
+            return deletedRows.add(row);
+        }
+        deletedRows.remove(row);
+        return false;
     }
 }
