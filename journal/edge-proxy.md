@@ -56,12 +56,52 @@ A later check with `Lender`, at f70933b, ran while the machine was saturated: th
 served 2,400 to 5,500 requests a second. The medians of three runs were 7,710 for the edge, 11,988 for nginx and 4,070 for Caddy, or 0.64×
 and 1.9×. A starved JVM that had not finished compiling would explain that, but it has not been confirmed on a quiet machine.
 
+## Holding requests through an outage
+
+An outage of 15 s at 2,000 requests a second leaves about 6,000 at each of three edges. At 20,000 descriptors an edge held 3,333, because
+each client had four set aside.
+
+| option | cost |
+|---|---|
+| Fixed shares: 12,800 clients and 3,600 connections to boxes | Fewer than the 4,800 pairs of a loop and a box at the reference size, so steady traffic would keep redialling. Not built. |
+| A bound on connections to each box | Streams would starve the requests behind them. Not built. |
+| **One budget, in which idle connections give way to clients** | A second queue in `Lender`, for lines that found no room. |
+
+Most of a release was then handshakes, since the second request for a box dialled while the first had its one connection. A held request now
+waits a sixteenth of its age, up to 0.5 s, for a busy connection. One edge, 300 boxes, about 9,800 held, two outages each:
+
+| | new connections, first outage | edge CPU in the 6 s after | last reply after the store's return |
+|---|---|---|---|
+| Dial at once | 2,900 | 8.9 s, 5.3 s | 1.3 s, 1.8 s |
+| **Wait a little** | 1,400 | 5.2 s, 2.1 s | 1.3 s, 1.2 s |
+
+With 11,600 held, four outages failed no request, and the last reply came after 1.1 to 2.5 s. `short-outages` at 600 boxes, 100 to a process,
+failed no read, and all was served 0.2, 1.1 and 1.4 s after its outages of 5, 12 and 15 s (one run, commit 3793e75).
+The proxy benchmark did not move: 32,602 and 28,187 requests per CPU-second before, 32,607 and 31,542 after, in alternate runs.
+
+## A new edge
+
+The catalog's 256 pages are the longest step, about 0.9 s of a start of 2 s. They now load while TLS and the ports are set up. That alone
+made the growth size worse in some runs. The calls to all boxes ran beside the catalog's reads, and the links that requests wanted queued
+behind them until some timed out. So the rest of the boxes are now called 0.3 s after the edge is ready.
+
+Four edges were started together against 3,000 boxes, 100 to a process, and 1,000,000 hostnames, at a load average near 95. Each figure is the
+range of the four, from launch until 20 hostnames had answered. The first run against a fleet meets boxes that have made no handshake yet.
+
+| | first fleet | second fleet |
+|---|---|---|
+| Before | 4.7–5.4 s, 3.2–3.8 s | |
+| Early reads alone | 6.3–8.0 s (first; some 503), 3.9–5.3 s, 2.9–3.9 s | 7.6–8.9 s, 7.2–9.1 s (some 503 in both) |
+| **With the head start** | | 4.7–6.1 s (first), 3.3–3.9 s, 2.6–3.3 s |
+
+The load makes these fit only for comparing within a column. The start-up cache held 82% of an edge's classes.
+
 ## What failed
 
 - **Memory.** With a 64 MiB cap, 1,000 held uploads first exhausted the direct buffers, and after one fix killed the process. Kept bodies
   moved to the heap and were halved, a body known to be large is no longer read ahead, a connection that was turned away stops parsing, and
   a small heap gets fewer threads.
 - **Descriptors.** Pools are per event loop, so 3,000 boxes and 16 loops could have kept 48,000 idle connections. The pools now share one
-  bound, and the default is at most eight loops.
+  budget, and the default is at most eight loops.
 - **Handshake storms.** At first each request without an idle connection dialled its own. After a bucket outage at 600 boxes, the released
   requests started thousands of handshakes, whose delay started more. `Lender` now queues them behind a few dials.
