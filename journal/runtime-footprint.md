@@ -56,7 +56,7 @@ thread, so a beat never waits behind a customer's request.
 ## Growth in a soak
 
 In a one-hour soak an edge grew from 445 to 853 MB. That figure was not reproduced, and no leak was found. Through three outages and 16 faults of
-boxes, an edge's PSS levelled off at 385 MiB. After a burst of held requests, a full collection left 9 MB of a 492 MB heap. Two things kept what a
+boxes, an edge's PSS levelled off at 385 MiB. After a burst of held requests, a full collection left 9 MB of a 408 MB heap. Two things kept what a
 burst had taken: malloc, from which a trim recovered 104 MiB, and G1, which shrinks only after a marking.
 
 | for the edge | result |
@@ -66,7 +66,7 @@ burst had taken: malloc, from which a trim recovered 104 MiB, and G1, which shri
 | A concurrent marking every 30 s | Each calls off the last one's mixed collections, so an idle edge never compacts. |
 | **The same, at least three collections apart, with 4 MB regions and at most half the heap free** | Takes minutes, and pauses for about 15 ms. |
 
-With one edge, 300 boxes and two outages of about 10,000 held requests, PSS went from 270 to 500 MiB and stayed there. With the markings and malloc trimmed,
+With one edge, 300 boxes and two outages of 10,000 to 12,000 held requests, PSS went from 270 to 500 MiB and stayed there. With the markings and malloc trimmed,
 it went from 270 to 375 and back to 310, and the heap to its first 128 MiB. Compiled code and pooled connections also take some minutes to reach their level.
 
 An agent's live heap stayed between 9.5 and 10.3 MB through eight minutes of outages and new edges. Its PSS rises while garbage first fills the

@@ -9,7 +9,6 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.Gathered;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.link.ToBox;
@@ -34,7 +33,6 @@ public final class Router {
     private static final Duration POLL = Duration.ofMillis(400);
     private static final Duration TICK = Duration.ofMillis(100);
     private static final Duration GATHER = Duration.ofMillis(2);
-    private static final Duration REPUBLISH = Duration.ofSeconds(30);
     /** Once a new edge is ready, the boxes that requests want have this long before it calls the rest. */
     private static final Duration HEAD_START = Duration.ofMillis(300);
     /** They are called after this long in any case, though the catalog is still being read. */
@@ -49,7 +47,6 @@ public final class Router {
     private static final Duration LAST_REPLIES = Duration.ofSeconds(30);
 
     private final Context context;
-    private final EdgeProfile profile;
     private final Consumer<Member> abandon;
     private final RosterFollower follower;
     private final CatalogFollower catalog;
@@ -57,12 +54,11 @@ public final class Router {
     private final Fleet fleet;
     private final Demand demand;
     private final Waiters waiters;
+    private final Announcement announcement;
     private final Gathered review;
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
-    private volatile boolean published;
     private boolean started;
     private boolean wasReady;
-    private boolean publishing;
 
     /**
      * @param abandon closes the connections to a box that is gone, or that cannot be heard and has no lease that this
@@ -70,10 +66,10 @@ public final class Router {
      */
     public Router(Context context, EdgeProfile profile, Links links, Consumer<Member> abandon) {
         this.context = context;
-        this.profile = profile;
         this.abandon = abandon;
         follower = new RosterFollower(context, this::rosterChanged);
         waiters = new Waiters(context, this::route);
+        announcement = new Announcement(context, profile, this::announced);
         review = new Gathered(context, GATHER, waiters::review);
         catalog = new CatalogFollower(context, review::request);
         routes = new Routes(this::routeChanged);
@@ -126,7 +122,7 @@ public final class Router {
         long recoveredUpTo = catalog.recoveredUpTo();
         if (damage() != null) {
             return new Decision.Refuse(Refusal.DAMAGED);
-        } else if (version < 0 || !published) {
+        } else if (version < 0 || !announcement.isPublished()) {
             return new Decision.Hold(Refusal.STARTING);
         }
         Row row = catalog.lookup(hostname);
@@ -176,7 +172,7 @@ public final class Router {
 
     /** Whether the edge has what it needs to route. An outage of the bucket does not undo that. Any thread may ask. */
     public boolean isReady() {
-        return published && catalog.version() >= 0 && damage() == null;
+        return announcement.isPublished() && catalog.version() >= 0 && damage() == null;
     }
 
     /** How long the member's lease runs, by its own word. Any thread may ask. */
@@ -224,7 +220,7 @@ public final class Router {
             holdForBucketUntil = context.now().plus(BOXES_RESUME);
         }
         waiters.review();
-        if (published) {
+        if (announcement.isPublished()) {
             demand.passOn(roster());
         }
         if (!wasReady && isReady()) {
@@ -243,25 +239,17 @@ public final class Router {
         catalog.noteFloor(roster().floor());
         if (follower.damage() != null && roster().halt() == null) {
             return;
-        } else if (published) {
+        } else if (announcement.isPublished()) {
             fleet.follow(roster());
             demand.passOn(roster());
-        } else if (started && !publishing) {
-            publishing = true;
-            publish();
+        } else if (started) {
+            announcement.begin();
         }
     }
 
-    /** Boxes accept this edge only once its key is in the bucket. A restored bucket may have lost it again. */
-    private void publish() {
-        EdgeDirectory.publish(context, profile, () -> {
-            if (!published) {
-                published = true;
-                rosterChanged();
-                context.after(LATEST_CALL, fleet::callAll);
-            }
-            context.after(REPUBLISH, this::publish);
-        });
+    private void announced() {
+        rosterChanged();
+        context.after(LATEST_CALL, fleet::callAll);
     }
 
     private void left(Contact contact) {
