@@ -1,0 +1,54 @@
+# Pacing a mass failover
+
+## Problem
+
+A third of 3,000 boxes took 34.3 s to rebind, against a target of 35 s. The claims need only 11,000 requests.
+
+The simulator showed where the rest went. Seals arrive over 3 s, so wardens wrote ten to twenty epochs. For each, the edges sent
+every heir to read the roster at once. Demand peaked at about 7,000 requests a second, and the retries slowed the seals, which made more
+epochs. Heirs had also paced for an early beat in every epoch, so the bucket was half idle towards the end.
+
+## Options
+
+Simulated with 3,000 boxes and 100,000 hostnames, one seed each. The first row had a million hostnames.
+
+| | all rebound | throttled requests |
+|---|---|---|
+| As released (4bc8481) | 31.1 s | 14,613 |
+| Edges spread the hints of an epoch, and heirs skip the early beat | 28.5 s | 22,275 |
+| And wardens wait between epochs, up to 2 s, by how many will read | 24.9 s | 3,716 |
+| **And hints for wanted slots wait their turn too** (bc873a2) | 25.2 s | 471 |
+| The same with no wait between epochs, and claims paced a little faster | 26.6 s | 8,093 |
+| The same with slower hints, and no allowance for reading the roster | 24.3 s | 997 |
+
+We kept the row with the least throttling. Once throttling starts it feeds itself, and a real store is less even than the model.
+
+A drill of 3,000 boxes and a million hostnames then rebound a third in 25.1 s, with a peak of 3,121 requests a second. Witnessed, at the
+reference size, it took 9.2 s from the fault and 11.5 s from the last beat. Both ran once, on one busy machine, 100 boxes to a process.
+
+Heirs still read before they claim. Reading ahead, while the lease runs out, would save about 3 s at the growth size by arithmetic. It needs
+provisional heirs in the roster, and a witnessed lease leaves no such wait.
+
+## How it grows
+
+Simulated at 78a8d13, one seed each, under a budget of 3,000. Dark time is the longest of 20 deaths in 40 s.
+
+| boxes | hostnames | quiet requests a second | read when quiet | cold start | one death | a third rebound |
+|---|---|---|---|---|---|---|
+| 60 | 4,000 | 127 | 0.12 MB/s | 5.9 s | 11.7 s | 8.9 s |
+| 600 | 40,000 | 431 | 1.1 MB/s | 19.9 s | 10.7 s | 13.2 s |
+| 1,500 | 250,000 | 1,044 | 2.7 MB/s | 28.2 s | 8.9 s | 15.8 s |
+| 3,000 | 1,000,000 | 1,460 | 4.4 MB/s | 41.7 s | 13.1 s | 25.3 s |
+
+## What gives way next
+
+Simulated at 78a8d13, with 10,000 boxes, ten million hostnames and 16,384 slots:
+
+| the bucket and `budget` | boxes up | cold start | one death, dark at most | a third rebound |
+|---|---|---|---|---|
+| 3,000 a second | 241 s | 352 s | 46.2 s | Not within 60 s |
+| 10,000 a second | 9.5 s | 21.4 s | 13.8 s | 19.5 s |
+
+The request budget gives first: at 3,000 the fleet asks for about 8,600 with its retries, and the deadlines are missed. With 10,000, a quiet
+fleet makes 4,569 requests and reads 7.6 MB a second. Bytes come next. Every heir reads every move, so a lost pool peaks at 930 MB a second, against 210 at the growth size. The model does
+not limit bandwidth.
