@@ -48,10 +48,12 @@ class DriverIT {
         edge.served("shop.test");
         edge.served("blog.test");
         List<Long> apps = List.of(pidOf("shop.test"), pidOf("blog.test"));
+        long lastResort = switchOf(box);
 
         killAgentAndGuard(box);
 
         Probe.awaitGone(apps);
+        Probe.awaitGone(List.of(lastResort)); // Until then it calls the driver, which writes in the test's folder.
     }
 
     @Test
@@ -59,12 +61,7 @@ class DriverIT {
         Daemon box = startBox("[ -e broken ] && exit 1");
         edge.served("shop.test");
         long app = pidOf("shop.test");
-        long lastResort = guardOf(box)
-                .children()
-                .filter(child -> child.info().commandLine().orElse("").contains("dead-mans-switch"))
-                .findAny()
-                .orElseThrow()
-                .pid();
+        long lastResort = switchOf(box);
         Path broken = Files.createFile(dir.resolve("broken"));
         killAgentAndGuard(box);
 
@@ -127,6 +124,15 @@ class DriverIT {
 
     private static ProcessHandle guardOf(Daemon box) {
         return box.process().children().findAny().orElseThrow();
+    }
+
+    private static long switchOf(Daemon box) {
+        return guardOf(box)
+                .children()
+                .filter(child -> child.info().commandLine().orElse("").contains("dead-mans-switch"))
+                .findAny()
+                .orElseThrow()
+                .pid();
     }
 
     private long pidOf(String app) throws IOException {
