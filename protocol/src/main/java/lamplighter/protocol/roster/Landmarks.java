@@ -8,6 +8,7 @@ import java.util.List;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roster's recent revisions and when this node saw them, which lets two nodes date an event without comparing
@@ -34,6 +35,16 @@ public final class Landmarks {
         }
     }
 
+    /** The store's clock at some moment between two readings of ours. */
+    private record ClockReading(LocalTick began, LocalTick ended, StoreTime storeTime) {
+        boolean showsAJumpSince(ClockReading earlier) {
+            Duration theirs = storeTime.since(earlier.storeTime);
+            Duration most = Timings.atMost(ended.since(earlier.began)).plus(StoreTime.WOBBLE);
+            Duration least = Timings.surely(began.since(earlier.ended)).minus(StoreTime.WOBBLE);
+            return theirs.compareTo(most) > 0 || theirs.compareTo(least) < 0;
+        }
+    }
+
     /** Every running box has polled since a landmark of this age was replaced, even across a change of wardens. */
     private static final Duration SEEN_BY_ALL = Duration.ofSeconds(30);
 
@@ -45,11 +56,19 @@ public final class Landmarks {
 
     private long floor;
 
+    private @Nullable ClockReading lastReading;
+
     void read(RosterHead head, LocalTick began, LocalTick now, StoreTime storeNow) {
         if (head.floor() != floor) { // Before a recover, a revision's number may have been issued twice.
             floor = head.floor();
             landmarks.clear();
         }
+        var reading = new ClockReading(began, now, storeNow);
+        if (lastReading != null && reading.showsAJumpSince(lastReading)) {
+            // If ours stood still, every span across the jump is too short. If the store's stepped, it may step back.
+            landmarks.clear();
+        }
+        lastReading = reading;
         long revision = head.revision();
         Landmark newest = landmarks.peekFirst();
         if (newest != null && revision == newest.revision()) {

@@ -1,5 +1,7 @@
 package lamplighter.protocol.warden;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.TreeMap;
@@ -83,7 +85,8 @@ final class Census {
 
     /** A joiner that is silent already, or a stray copy of a beat from before {@code recover}, would only be sealed again. */
     private boolean isStale(Sighting sighting, Beat beat, Roster roster) {
-        return context.elapsed(sighting.readSeemsSince(context.now()).orLater(sighting.renewedAt), beat.lease())
+        return requireNonNull(sighting.read).at().isBefore(sighting.signalSince) // It was sealed, and this is another.
+                || context.elapsed(sighting.readSeemsSince(context.now()).orLater(sighting.renewedAt), beat.lease())
                 || beat.sent().stream().anyMatch(sent -> sent.revision() <= roster.floor());
     }
 

@@ -272,4 +272,44 @@ class FoundBySeedsTest extends Incident {
 
         assertThat(dead).allMatch(Life::isSealed);
     }
+
+    @Test
+    void aClockThatStoodStillAndTwoStepsThatCancelOutSealNoLiveBox() {
+        open(6, 0, 6, lease(4));
+        runFor(30);
+        BoxMachine box = bystanders().getFirst();
+        box.suspend(seconds(60));
+        runFor(30);
+        yard.store().shelf().stepClock(seconds(-7));
+        runFor(40);
+        Life life = lifeOf(box);
+        runUntilItHasBeaten(box);
+
+        box.uplink().cut(seconds(2));
+        wardens().forEach(Machine::powerOff); // So that the next warden reads a beat that it has not watched.
+        yard.store().shelf().stepClock(seconds(7));
+        runFor(20);
+
+        assertThat(life.isSealed()).isFalse();
+    }
+
+    @Test
+    void aJoinerThatWasSealedUnadmittedIsNotAdmittedSecondsLater() {
+        open(3, 0);
+        yard.boxes().forEach(box -> box.uplink().delayRequests("put roster", FOR_GOOD, seconds(10)));
+        runFor(7); // Each warden is now waiting for its pulse.
+        BoxMachine joiner = yard.addBox(owner().pool(), 1);
+        runUntil(() -> lifeOf(joiner) != null);
+        Life life = lifeOf(joiner);
+        joiner.uplink().delayRequests("put roster", FOR_GOOD, seconds(3));
+        runFor(1.5);
+        joiner.kill();
+        runFor(8);
+
+        joiner.start();
+        runFor(10);
+
+        assertThat(ledger.roster().departure(life.incarnation())).isNull();
+        assertThat(isMember(life)).isFalse();
+    }
 }
