@@ -235,11 +235,16 @@ active proctype Witnesses() {
 
 /* ---- The bucket ---- */
 
-/* The stored version has changed, so what was conditional on the last, or known of it, is void. */
-inline newVersion() {
+/* The stored version has changed, so a seal that was conditional on the last is void. */
+inline voidSeal() {
 #ifndef WITHOUT_CONDITIONAL_SEAL
     sealSent = false;
 #endif
+    skip
+}
+
+inline newVersion() {
+    voidSeal();
 #ifndef WITHOUT_NEW_WATCH_FOR_EACH_VERSION
     watched = 0;
 #endif
@@ -255,14 +260,14 @@ inline store(beat) {
     newVersion()
 }
 
-/* Beat.evicted keeps the lease and the term. */
+/* Beat.evicted keeps the lease and the term, and Sighting.bars carries the watch over. */
 inline evict() {
     printf("an eviction lands\n");
     state = EVICTED;
 #ifdef WITHOUT_LEASE_AFTER_EVICTION
     everSealed = true;
 #endif
-    newVersion()
+    voidSeal()
 }
 
 inline seal() {
