@@ -230,11 +230,7 @@ public final class Heart implements Soundings {
     private void landed(long landed, ETag newTag) {
         LocalTick now = context.now();
         grace.beatLanded(
-                requireNonNull(roundBegan),
-                now,
-                throttled
-                        || context.climate().throttling(now)
-                        || context.climate().throttledLately(now));
+                requireNonNull(roundBegan), now, throttled || context.climate().throttledLately(now));
         step.cancel();
         tag = newTag;
         if (acknowledgedSequence == 0) {

@@ -52,7 +52,7 @@ public final class Probe implements Soundings {
         Pursuit.start(duty.context(), new Write(KEY, tag, Json.encode(context.uniqueId())), outcome -> {
             switch (outcome) {
                 case Pursuit.Landed landed -> {
-                    grace.beatLanded(began, context.now(), context.climate().throttling(context.now()));
+                    grace.beatLanded(began, context.now(), context.climate().throttledLately(context.now()));
                     duty.context().at(began.plus(PERIOD), () -> write(landed.tag()));
                 }
                 case Pursuit.Lost lost ->

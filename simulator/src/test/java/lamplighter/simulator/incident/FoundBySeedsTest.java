@@ -285,7 +285,7 @@ class FoundBySeedsTest extends Incident {
         Life life = lifeOf(box);
         runUntilItHasBeaten(box);
 
-        box.uplink().cut(seconds(2));
+        box.uplink().cut(seconds(2.6));
         wardens().forEach(Machine::powerOff); // So that the next warden reads a beat that it has not watched.
         yard.store().shelf().stepClock(seconds(7));
         runFor(20);
@@ -311,5 +311,19 @@ class FoundBySeedsTest extends Incident {
 
         assertThat(ledger.roster().departure(life.incarnation())).isNull();
         assertThat(isMember(life)).isFalse();
+    }
+
+    @Test
+    void aThrottleThatIsOverDoesNotSlowTheGrace() {
+        open(4, 0, 4, lease(20));
+        BoxMachine survivor = wardens().getFirst();
+        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        allBut(survivor).forEach(Machine::powerOff);
+        yard.store().throttle(1, seconds(25));
+        runFor(2);
+        survivor.uplink().delayRequests("put beats/", FOR_GOOD, seconds(30));
+        runFor(30);
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(6);
     }
 }
