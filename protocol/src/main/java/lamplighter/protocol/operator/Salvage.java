@@ -37,6 +37,9 @@ final class Salvage {
     private final SortedMap<String, Integer> slotsOfAppsWithState = new TreeMap<>();
     private long floor;
 
+    /** A collection leaves objects for slots that were never opened, and those stay shut. */
+    private int slotsUsed;
+
     /** @param floor above every generation, epoch and catalog version that has been issued */
     record Repair(long floor, StoreTime now, int slots, long hostnames, List<String> losses) {}
 
@@ -50,7 +53,8 @@ final class Salvage {
     CompletableFuture<Repair> repair(int openSlots, long highest) {
         return Futures.list(context, Binding.PREFIX)
                 .thenCompose(listing -> CatalogRemains.read(session, progress).thenCompose(remains -> {
-                    int slots = Math.max(Math.max(openSlots, remains.slotsInUse()), slotsListed(listing));
+                    slotsUsed = Math.max(openSlots, remains.slotsInUse());
+                    int slots = Math.max(slotsUsed, slotsListed(listing));
                     floor = Math.max(
                             Math.max(highest, remains.version()) + 1,
                             listing.now().epochMillis());
@@ -58,7 +62,10 @@ final class Salvage {
                                     IntStream.range(0, slots).boxed().toList(), "Checking slots", progress, this::check)
                             .thenCompose(_ -> session.paced(
                                     broken.keySet(), "Replacing slots", progress, slot -> replace(slot, listing.now())))
-                            .thenCompose(_ -> rebuildCatalog(remains, slots, listing.now()));
+                            .thenCompose(_ -> rebuildCatalog(
+                                    remains,
+                                    Math.max(slotsUsed, broken.isEmpty() ? 0 : broken.lastKey() + 1),
+                                    listing.now()));
                 }));
     }
 
@@ -78,6 +85,9 @@ final class Salvage {
                         .ifPresentOrElse(
                                 binding -> {
                                     floor = Math.max(floor, Math.max(binding.generation(), binding.catalog()));
+                                    if (binding.generation() > 0) {
+                                        slotsUsed = Math.max(slotsUsed, slot + 1);
+                                    }
                                     Binding.Order order = binding.order();
                                     binding.states().keySet().stream()
                                             .filter(app -> order == null

@@ -57,6 +57,9 @@ public final class Router {
     private final Announcement announcement;
     private final Gathered review;
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
+    /** Slots from this one on were opened too lately to have been claimed. Negative before the first roster. */
+    private volatile int firstNewSlot = -1;
+
     private boolean started;
     private boolean wasReady;
 
@@ -137,7 +140,9 @@ public final class Router {
             if (wanted) {
                 demand.note(row.slot());
             }
-            return requireNonNull(obstacle);
+            // A hostname with a past has been moved here, so the slot's first claim is the end of a handover.
+            boolean arriving = route == null && row.floor() > 0 && row.slot() >= firstNewSlot;
+            return arriving ? new Decision.Hold(Refusal.MOVING) : requireNonNull(obstacle);
         } else if (route.generation() <= row.floor()) {
             return new Decision.Hold(Refusal.MOVING); // The hostname had this generation under another app (rule 10).
         } else if (version < route.catalog() || recoveredUpTo < roster().floor()) {
@@ -237,6 +242,12 @@ public final class Router {
 
     private void rosterChanged() {
         catalog.noteFloor(roster().floor());
+        int slots = roster().slots();
+        if (firstNewSlot < 0 || slots < firstNewSlot) {
+            firstNewSlot = slots;
+        } else if (slots > firstNewSlot) {
+            context.after(HANDOVER, () -> firstNewSlot = slots);
+        }
         if (follower.damage() != null && roster().halt() == null) {
             return;
         } else if (announcement.isPublished()) {

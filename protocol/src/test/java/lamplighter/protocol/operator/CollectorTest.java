@@ -48,6 +48,17 @@ class CollectorTest {
     }
 
     @Test
+    void neitherItNorALaterRecoveryOpensTheUnusedSlots() {
+        desk = new Desk(1, 100);
+        forgetAHostnameThatHasOftenMoved();
+        assertThat(desk.status().roster().slots()).isOne();
+
+        desk.recover();
+
+        assertThat(desk.status().roster().slots()).isOne();
+    }
+
+    @Test
     void anEdgeThatMissedTheRemovalReachesNoApp() {
         desk.add(SHOP, null);
         desk.startBoxes("a");
