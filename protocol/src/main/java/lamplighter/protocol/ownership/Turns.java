@@ -59,7 +59,13 @@ final class Turns {
             int share = Math.max(LEAST_UNDER_WAY, (int) ((long) FLEETS_MOST_UNDER_WAY * gained / moves));
             mostUnderWay = waiting.isEmpty() ? share : Math.max(mostUnderWay, share);
         }
-        fleetDone = fleetDone.orLater(context.now()).plus(Spans.ofSeconds(requests / spareRate));
+        // A slot that is given to one heir after another is still released and claimed only once.
+        Duration everySlot = Spans.ofSeconds(
+                ((REQUESTS_PER_CLAIM + 1.0) * after.slots() + after.members().size()) / spareRate);
+        fleetDone = fleetDone
+                .orLater(context.now())
+                .plus(Spans.ofSeconds(requests / spareRate))
+                .orEarlier(context.now().plus(everySlot));
     }
 
     /** Whether the fleet has more than a moment's claims still to make. */

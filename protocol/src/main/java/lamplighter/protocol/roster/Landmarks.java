@@ -104,6 +104,13 @@ public final class Landmarks {
      * that of its stamp. If they prove nothing, or the store's clock has stepped, that is now.
      */
     public LocalTick writtenBy(List<Bearing> bearings, StoreTime stamped, StoreTime storeNow, LocalTick now) {
+        LocalTick stored = now.minus(Timings.surely(storeNow.since(stamped))).plus(StoreTime.WOBBLE);
+        LocalTick sent = sentBy(bearings, storeNow, now);
+        return sent.orLater(stored).orEarlier(now);
+    }
+
+    /** The same for its sending alone. A write that lands late was sent long before it was stored. */
+    public LocalTick sentBy(List<Bearing> bearings, StoreTime storeNow, LocalTick now) {
         LocalTick sent = now;
         for (Landmark landmark : landmarks) {
             for (Bearing bearing : bearings) {
@@ -113,7 +120,6 @@ public final class Landmarks {
                 }
             }
         }
-        LocalTick stored = now.minus(Timings.surely(storeNow.since(stamped))).plus(StoreTime.WOBBLE);
-        return sent.orLater(stored).orEarlier(now);
+        return sent;
     }
 }

@@ -83,10 +83,11 @@ final class Census {
         return deaf ? BoxState.UNWELL : member.state();
     }
 
-    /** A joiner that is silent already, or a stray copy of a beat from before {@code recover}, would only be sealed again. */
+    /** A joiner that is silent already, or a stray beat from long ago or from before {@code recover}, would only be sealed again. */
     private boolean isStale(Sighting sighting, Beat beat, Roster roster) {
         return requireNonNull(sighting.read).at().isBefore(sighting.signalSince) // It was sealed, and this is another.
                 || context.elapsed(sighting.readSeemsSince(context.now()).orLater(sighting.renewedAt), beat.lease())
+                || watch.wasSentLongAgo(beat)
                 || beat.sent().stream().anyMatch(sent -> sent.revision() <= roster.floor());
     }
 

@@ -170,6 +170,11 @@ final class Watch {
         }
     }
 
+    /** Whether the beat was surely sent more than its lease ago, however lately it was stored. */
+    boolean wasSentLongAgo(Beat beat) {
+        return context.elapsed(follower.landmarks().sentBy(beat.sent(), storeNow, context.now()), beat.lease());
+    }
+
     private Silence dated(Beat beat, ETag tag, StoreTime stamped, LocalTick now) {
         return Silence.first(tag, stamped, storeNow, now)
                 .watchedSince(follower.landmarks().writtenBy(beat.sent(), stamped, storeNow, now));

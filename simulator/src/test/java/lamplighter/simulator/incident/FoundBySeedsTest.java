@@ -3,6 +3,7 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Assignment;
@@ -325,5 +326,24 @@ class FoundBySeedsTest extends Incident {
         runFor(30);
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(6);
+    }
+
+    @Test
+    void aFirstBeatThatLandsAfterTheRosterHasForgottenItsDeathAdmitsNobody() {
+        open(3, 0);
+        BoxMachine joiner = yard.addBox("dc", 1);
+        joiner.uplink().delayRequests("put beats/", seconds(160), seconds(0.6));
+        runFor(5);
+        Life life = lifeOf(joiner);
+        joiner.kill();
+        List<BoxMachine> crowd =
+                Stream.generate(() -> yard.addBox("dc", 1)).limit(260).toList();
+        runFor(10);
+        crowd.forEach(Machine::kill);
+
+        runFor(150);
+
+        assertThat(secondsSince(life.lastBeatAt())).as("the stray has landed").isLessThan(10);
+        assertThat(isMember(life)).isFalse();
     }
 }
