@@ -16,7 +16,7 @@ together, with the deadlines.
 
 ## Bugs in the protocol
 
-None broke safety. The first 1,000 seeds had 22 missed deadlines.
+The first 1,000 seeds had 22 missed deadlines, and no break of safety.
 
 | what happened | cause | fix |
 |---|---|---|
@@ -39,8 +39,11 @@ tests passed by luck.
 
 | what happened | cause | fix |
 |---|---|---|
+| **A live box was sealed while it served.** | Its clock had stood still in an earlier incarnation, so its beats dated themselves a minute early. Two steps of the store's clock cancelled out, and the warden believed it steady. | `Landmarks` forgets everything when two reads show a jump. |
+| A dead box returned to the roster. | Its first beat landed 190 s late, after 256 other deaths. | A beat that was sent over a lease ago admits nobody. |
+| An orphan waited 63 s in overlapping deploys of 600 boxes. | Each reassignment of a slot lengthened the schedule of claims. | `Turns` plans for at most one move of every slot. |
 | The fleet halted on a sound bucket. | An overtaken beat landed after its key was collected, on a store whose `If-Match` creates. Its box saw its number go back. | `Strays` remembers which numbers never landed. |
-| A live box was sealed after an outage, under a tight throttle: 19 of 300 runs of one incident. | A warden earned its grace in the 2 s before `Climate` calls it throttling. | A burst counts too: 0 of 300. |
+| A live box was sealed after an outage, under a tight throttle: 19 of 300 runs of one incident. | A warden earned its grace in the 2 s before `Climate` calls it throttling. | Any throttling in the last 5 s counts, and none before: 0 of 300. |
 | `recover` never ended. | Each stray beat cost another 22 s. If an old disk undid its halt, it barred new members for ever. | Two passes are enough, and it fails once its halt or a bar is undone. |
 | An edge refused everything after a second `recover`. | With the store's clock behind, the new catalog was one version on, and looked like a rival history. | `recover` skips a version. |
 | No seal while a warden pulsed. | It could write the roster, but not list, read or beat. | A stalled warden does not pulse. |
@@ -50,11 +53,14 @@ tests passed by luck.
 | A survivor waited for its name, and sealed nobody. | Its dead twin or predecessor held the name, and a warden needed a beat to earn its grace. | It writes a `Probe` instead. |
 | A box slept through the end of a throttle. | Joiners poll every 10 s under one. | One that is joining again polls every 4 s. |
 | An heir never claimed. | It could beat, and had never heard of its admission. | Wardens mark it unwell after 12 s. |
-| A joiner that had died long before was admitted. | Its successor's beat had the same signal as the old body that a warden held. | The body's own age decides. |
+| A joiner that had died long before was admitted. | Its successor's beat had the same signal as the old body that a warden held. | The body must be young, and read since the signal changed. |
 | Evicting a dead box started its lease again, and `status` lost the cause. | The eviction is a new version of the beat, and the successor replaced the seal before a warden read it. | The eviction names the version that it barred. A joiner's beat carries the cause. |
 
 Two wrong turns. Letting all 30 boxes of a small fleet step in doubled the false seals under a tight throttle, from 20 to 40 in 400 runs, so the
 number is now bounded by the requests at stake. And holding a new agent to the 15 s failed 29 of 12,000 biased seeds, so it keeps its 45 s.
+
+Three failures were errors of `CommitsKept`. It took the end of a move for a second deletion, expected a deleted app's state in the name's
+new slot, and forbade purging what a dead owner had committed under the order to purge.
 
 The reference seeds that ran for over 15 minutes were lone survivors, and no livelock: `OneServer` scanned all 16,384 slots after each step.
 It now skips the steps that only served a read.
@@ -63,7 +69,8 @@ It now skips the steps that only served a read.
 
 - A warden that cannot date a beat must watch it for a whole lease, or a step of the store's clock would be unsafe. For it, "15 s after
   the bucket's return" holds only for leases up to 8 s. A new agent with no live warden may need a lease of its own.
-- Serial deaths add up. With a 20 s lease, three heirs in a row that die or stall can pass 60 s. The checkers still fail such seeds.
+- Serial deaths add up. With a 20 s lease, three heirs in a row that die or stall can pass 60 s. So can wardens the 45 s: at 600 boxes, all but a few dozen died in a deploy, the volunteer was cut off 15 s into its watch, and the
+  last box learnt of the seals a poll too late. The checkers still fail such seeds.
 - After data loss, `recover` has only the store's clock. If that has stepped back since the last recovery, the floor is too low.
 - A box that shortens its lease, or names a witness, cannot take back the longer word that it gave a cut-off edge. The edge may
   forward to it after its seal, and its gate refuses.

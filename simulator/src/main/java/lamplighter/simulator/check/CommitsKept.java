@@ -23,6 +23,11 @@ final class CommitsKept extends Checker {
     private final Map<Long, Long> generationOfCommit = new HashMap<>();
     private final Map<String, Long> newestLanded = new HashMap<>();
     private final Map<String, Long> newestSaved = new HashMap<>();
+    private final Map<String, Integer> savedIn = new HashMap<>();
+
+    /** Commits that a dead owner landed on a deleted app, under the order that is to purge it. */
+    private final Set<Long> posthumous = new HashSet<>();
+
     private final Set<Long> landed = new HashSet<>();
     private final Set<Long> fenced = new HashSet<>();
     private final Set<String> doomed = new HashSet<>();
@@ -58,7 +63,9 @@ final class CommitsKept extends Checker {
         before.states().forEach((app, state) -> {
             long kept = countIn(after.states().get(app));
             if (kept == 0 && mayPurge(app, countIn(state), after)) {
-                newestSaved.remove(app);
+                if (savedIn.remove(app, after.slot())) {
+                    newestSaved.remove(app);
+                }
             } else if (kept < countIn(state)) {
                 throw broken("%s took %s back from commit %d to %d".formatted(writer, app, countIn(state), kept));
             }
@@ -86,13 +93,17 @@ final class CommitsKept extends Checker {
             }
             if (isCurrent(tenure)) {
                 newestSaved.merge(app, count, Math::max);
+                savedIn.put(app, tenure.slot());
             }
         }
     }
 
     @Override
     public void woke(Agent agent, Tenure tenure, String app, long count) {
-        if (isCurrent(tenure) && !ledger.isDamaged() && count < newestSaved.getOrDefault(app, 0L)) {
+        if (isCurrent(tenure)
+                && !ledger.isDamaged()
+                && count < newestSaved.getOrDefault(app, 0L)
+                && !awaitsPurgeElsewhere(app, tenure.slot())) {
             throw broken("%s woke with commit %d, but %d was saved".formatted(app, count, newestSaved.get(app)));
         }
     }
@@ -123,7 +134,20 @@ final class CommitsKept extends Checker {
     /** Only on an operator's word, and never by an old order that finds a new app of the same name. */
     private boolean mayPurge(String app, long count, Binding after) {
         TrueCatalog.Deletion last = ledger.catalog().deletionOf(app);
-        return doomed.contains(app) && (count < last.count() || after.purged().getOrDefault(app, 0L) > last.version());
+        return doomed.contains(app)
+                && (count < last.count()
+                        || posthumous.contains(count)
+                        || after.purged().getOrDefault(app, 0L) > last.version());
+    }
+
+    /** Once its tombstones are collected, the name of a deleted app can get a new slot before the old one is purged. */
+    private boolean awaitsPurgeElsewhere(String app, int slot) {
+        Binding old = ledger.binding(savedIn.getOrDefault(app, slot));
+        return old != null && old.slot() != slot && awaitsPurge(app, old);
+    }
+
+    private static boolean awaitsPurge(String app, Binding binding) {
+        return binding.order() != null && binding.order().purge().containsKey(app);
     }
 
     private boolean isCurrent(Tenure tenure) {
@@ -133,6 +157,11 @@ final class CommitsKept extends Checker {
 
     private void lands(String app, long count, Binding before) {
         landed.add(count);
+        if (awaitsPurge(app, before)
+                && before.owner() != null
+                && ledger.roster().hasLeft(before.owner())) {
+            posthumous.add(count);
+        }
         newestLanded.merge(app, count, Math::max);
         if (before.owner() == null || generationOfCommit.getOrDefault(count, 0L) != before.generation()) {
             throw broken("commit %d of %s, made under generation %d, landed on generation %d of %s"
