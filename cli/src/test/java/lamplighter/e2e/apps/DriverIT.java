@@ -1,6 +1,7 @@
 package lamplighter.e2e.apps;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static lamplighter.e2e.Cluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -112,7 +113,14 @@ class DriverIT {
                 Files.createTempFile(dir, "driver", ""),
                 "#!/bin/sh\ncd '" + dir + "'\n" + preamble + "\nexec '" + Probe.EXAMPLE + "/driver.py' \"$1\"\n");
         Files.setPosixFilePermissions(driver, PosixFilePermissions.fromString("rwx------"));
-        return cluster.box("a", "--app-driver=" + driver, "--app-env=DRIVER_DIR=" + dir.resolve("records"), Probe.PATH);
+        // A copy, because the cluster ends by killing whatever runs from its folder.
+        Path app = Files.copy(Probe.EXAMPLE.resolve("counter.py"), dir.resolve("counter.py"), REPLACE_EXISTING);
+        return cluster.box(
+                "a",
+                "--app-driver=" + driver,
+                "--app-env=DRIVER_PROGRAM=" + app,
+                "--app-env=DRIVER_DIR=" + dir.resolve("records"),
+                Probe.PATH);
     }
 
     private static void killAgentAndGuard(Daemon box) {
