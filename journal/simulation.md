@@ -83,5 +83,7 @@ It now skips the steps that only served a read.
   that slept through its seal and collection was admitted again. It held nothing, so nothing was served twice. d82b59d makes it start anew.
 - Seeds 100,001 to 200,000 at d82b59d had 14: ten missed the 45 s or the after-outage deadline, one the 60 s, and in three `recover` was still
   running. Their causes are in the table above.
+- Seeds 1 to 45,000 at 8f71269 had no failure, and reached every counter.
+- Reference seeds 41 to 140 at 9f22df4 had three failures. Two are in the table above, and the third is the miss of the 45 s just described.
 - Of four seeds at the reference size, one missed 60 s, after five losses of a pool in 55 s and a throttle.
 - After 50,000 box names, at five a second, the bucket held the six live beats. One orphan took 62 s on the way.
