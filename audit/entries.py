@@ -16,6 +16,7 @@ class Setup:
     witness: bool
     real_apps: bool
     hostnames: dict[str, str]
+    on_first_release: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -81,6 +82,15 @@ class Readiness:
     edge: str
     sent: float
     status: int
+
+
+@dataclass(frozen=True)
+class Environment:
+    """Whether `/proc/PID/environ` of an agent or guard shows the audit's secret key."""
+
+    box: str
+    pid: int
+    shows_key: bool
 
 
 @dataclass(frozen=True)
@@ -180,6 +190,7 @@ Entry = (
     | Members
     | Serving
     | Readiness
+    | Environment
     | Command
     | Fault
     | Phase

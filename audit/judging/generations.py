@@ -41,6 +41,18 @@ def routed_generations_rise(history: History) -> Findings:
                 yield None if later.generation >= earlier.generation else f"{later} came after {earlier}"
 
 
+def collection_outranks_all(history: History) -> Findings:
+    """After `hosts collect`, each hostname has a higher generation, even one that was forgotten and added again."""
+    attempts = history.commands("hosts", "collect")
+    for done in (attempt for attempt in attempts if attempt.code == 0):
+        for requests in grouped(history.served, lambda request: request.hostname):
+            before = [request.generation for request in requests if request.received < attempts[0].began]
+            after = [request for request in requests if request.sent > done.ended]
+            if before and after:
+                lowest = min(after, key=lambda request: request.generation)
+                yield None if lowest.generation > max(before) else f"{lowest} is not above {max(before)}"
+
+
 def recovery_outranks_all(history: History) -> Findings:
     """Every claim after `recover` is above every generation issued before it."""
     for recovery in history.commands("recover"):

@@ -25,6 +25,7 @@ class History:
         self.setup = self.all(Setup)[0]
         self.faults = sorted(self.all(Fault), key=lambda fault: fault.began)
         self.end = max((phase.ended for phase in self.all(Phase)), default=0)
+        self.start = min((phase.began for phase in self.all(Phase)), default=0)
         self.served = [request for request in self.all(Request) if request.status == 200]
         self.lives = bucket.lives(self.all(Write))
         self.tenures = bucket.tenures(self.all(Write), self.lives)
@@ -32,7 +33,9 @@ class History:
         self.damage = self._first(*DAMAGES)
         self.backup = self._first("backup")
         self.restore = self._first("old-disk")
-        self.catalog = Catalog(self.setup.hostnames, self.all(Command), self.backup.began, self.restore.began)
+        changes = (self.setup.hostnames, self.all(Command), self.backup.began, self.restore.began)
+        self.catalog = Catalog(*changes)
+        self._first_catalog = Catalog(*changes, gaps=True)
         floors = [done.fields()["generation_floor"] for done in self.commands("recover") if done.code == 0]
         self.recovered_floor: float = min(floors, default=math.inf)
 
@@ -43,6 +46,10 @@ class History:
     def commands(self, *words: str) -> list[Command]:
         """Returns the commands that begin with these words."""
         return [command for command in self.all(Command) if command.args[: len(words)] == list(words)]
+
+    def catalog_of(self, edge: str) -> Catalog:
+        """The first release's edges do not know a hostname while it moves."""
+        return self._first_catalog if edge in self.setup.on_first_release else self.catalog
 
     def phases(self, name: str) -> list[Phase]:
         """Returns the phases of that name."""

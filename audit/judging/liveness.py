@@ -13,6 +13,7 @@ DEATH_KNOWN_S = 45
 DEATH_KNOWN_AFTER_OUTAGE_S = 15
 REBOUND_S = 60
 WITNESSED_LEASE_S = 3.5
+LONGEST_LEASE_S = 20
 
 
 def only_the_silent_are_sealed(history: History) -> Findings:
@@ -44,6 +45,19 @@ def deaths_are_known(history: History) -> Findings:
     """No box that can reach the bucket lists a member whose last stored beat is 45 s old."""
     for view, incarnation, silence in silences(history):
         yield None if silence <= DEATH_KNOWN_S else f"{view} lists {incarnation}, silent for {silence:.1f} s"
+
+
+def deaths_are_known_after_an_outage(history: History) -> Findings:
+    """A box that died with the longest lease as a long outage began is in no view 15 s after the bucket's return."""
+    for phase in history.phases("blackout"):
+        for outage in history.troubles(STORE, phase.began, phase.ended):
+            for life in history.lives.values():
+                last = life.beats[-1] if life.beats else -math.inf
+                if phase.began < last < outage.ended < life.sealed_at and life.leases[last] == LONGEST_LEASE_S:
+                    due = max(last + DEATH_KNOWN_S, outage.ended + DEATH_KNOWN_AFTER_OUTAGE_S)
+                    for view in history.all(Members):
+                        if due < view.sent < phase.ended and view.box != life.box:
+                            yield f"{view} is past {due}" if life.incarnation in view.live else None
 
 
 def orphans_are_rebound(history: History) -> Findings:

@@ -1,6 +1,7 @@
 """Promise 1: no two boxes serve an app at once, and no two copies of it run at once."""
 
 import itertools
+import math
 
 from audit.entries import Activity, Request, Serving
 from audit.judging.check import Findings, grouped
@@ -28,6 +29,18 @@ def one_copy_runs(history: History) -> Findings:
         for earlier, later in itertools.pairwise(runs):
             late = [line for line in earlier if line.at > later[0].at and not _just_woken(history, line, sent)]
             yield f"{len(late)} lines, up to {late[-1]}, come after {later[0]}" if late else None
+
+
+def apps_die_with_agent_and_guard(history: History) -> Findings:
+    """An app that was running when both were killed does nothing once its box is sealed, with a driver or without."""
+    runs = history.runs().values()
+    for fault in history.faults:
+        if fault.kind == "kill-both":
+            seals = (life.sealed_at for life in history.lives.values() if life.box == fault.node)
+            sealed = min((at for at in seals if at > fault.began), default=math.inf)
+            for run in runs:
+                if run[0].box == fault.node and run[0].at < fault.began < run[-1].at + INSTANT_S:
+                    yield f"{run[-1]} comes after the seal at {sealed}" if run[-1].at > sealed else None
 
 
 def _just_woken(history: History, line: Activity, sent: dict[int, float]) -> bool:

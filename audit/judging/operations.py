@@ -3,12 +3,14 @@
 import math
 import signal
 
-from audit.entries import STORE, Command, Exit, Readiness, Request, Serving
+from audit.entries import STORE, Command, Exit, Readiness, Request, Serving, Write
 from audit.judging.bucket import Tenure
 from audit.judging.check import Findings
 from audit.judging.history import History
 
 SEAL_LIMIT_S = 40
+# The longest outage that should fail no read.
+HELD_OUTAGE_S = 15
 
 
 def an_outage_moves_nothing(history: History) -> Findings:
@@ -29,12 +31,39 @@ def edges_stay_ready_in_an_outage(history: History) -> Findings:
                 yield None if answer.status == 200 else str(answer)
 
 
+def reads_wait_out_an_outage(history: History) -> Findings:
+    """A read that is sent in an outage's last 15 s, or after it, is held and then served."""
+    for phase in history.phases("outage"):
+        for outage in history.troubles(STORE, phase.began, phase.ended):
+            for request in history.all(Request):
+                steady_read = request.method == "GET" and request.hostname in history.setup.hostnames
+                if steady_read and outage.ended - HELD_OUTAGE_S <= request.sent <= phase.ended:
+                    yield None if request.status == 200 else str(request)
+
+
+def interrupted_moves_finish(history: History) -> Findings:
+    """A hostname whose `--replace` was killed after taking it goes to the new app, with no command repeated."""
+    for phase in history.phases("upkeep"):
+        for move in history.commands("hosts", "add"):
+            writes = (write for write in history.all(Write) if move.began < write.at < move.ended)
+            if (
+                move.code < 0
+                and phase.began < move.began < phase.ended
+                and any(w.key == "catalog/head" for w in writes)
+            ):
+                _, _, hostname, _, app, *_ = move.args
+                apps = [one.app for one in history.served if one.hostname == hostname and one.received <= phase.ended]
+                yield None if apps[-1:] == [app] else f"{move} left it with {apps[-1:]}"
+
+
 def planned_moves_fail_nothing(history: History) -> Findings:
-    """Drains, SIGTERM, rebalancing and changes to other hostnames fail no request."""
-    for phase in history.phases("planned"):
+    """Drains, SIGTERM, rebalancing, `--replace`, a collection and changes to other hostnames fail no request."""
+    for phase in history.phases("upkeep") + history.phases("planned"):
         for request in history.all(Request):
-            if phase.began <= request.sent <= phase.ended and request.hostname in history.setup.hostnames:
-                yield None if request.status == 200 else str(request)
+            if phase.began <= request.sent <= phase.ended:
+                apps = history.catalog_of(request.edge).possible(request.hostname, history.start, request.received)
+                if None not in apps:
+                    yield None if request.status == 200 else str(request)
 
 
 def a_second_agent_waits(history: History) -> Findings:
@@ -86,7 +115,7 @@ def nodes_exit_as_documented(history: History) -> Findings:
         sound = {
             0: "terminate" in kinds,
             1: bool((kinds | lately) & {"kill-guard", "pause-guard"}),
-            -signal.SIGKILL: bool(kinds & {"kill", "kill-and-wipe", "power-off", "twin", "old-disk"}),
+            -signal.SIGKILL: bool(kinds & {"kill", "kill-and-wipe", "kill-both", "power-off", "twin", "old-disk"}),
         }
         if ending.at < history.end:
             yield None if sound.get(ending.code) else f"{ending} during {kinds or 'no fault'}"

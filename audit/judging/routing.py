@@ -1,14 +1,15 @@
 """Promises 7 and 9: a request goes to the bound incarnation or is refused with a reason."""
 
-import math
-
-from audit.entries import Activity, Lookup, Request
+from audit.entries import Activity, Environment, Lookup, Request
 from audit.judging.check import Findings, grouped
 from audit.judging.history import History
 
 # The documents give no figure for how soon an edge follows a change. These are the audit's own.
 CATALOG_LAG_S = 15
 ROUTE_LAG_S = 20
+# `--hold-timeout`, less what an edge's clock may be off by.
+HOLD_S = 25 * 0.995
+HELD_REASONS = ("moving", "not-owner", "stale-catalog", "lease-lapsed", "bucket-away", "starting")
 
 
 def replies_come_from_the_owner(history: History) -> Findings:
@@ -20,15 +21,26 @@ def replies_come_from_the_owner(history: History) -> Findings:
 
 
 def replies_come_from_the_right_app(history: History) -> Findings:
-    """A hostname given to another app never reaches the old one. An edge soon follows any other change."""
+    """A moving hostname is never unknown, and once moved never reaches the old app. An edge soon follows the rest."""
     for request in history.all(Request):
         if request.status in (200, 404):
             lagged = request.sent - CATALOG_LAG_S
-            since = lagged if history.undisturbed(request.edge, lagged, request.received) else -math.inf
-            now = history.catalog.possible(request.hostname, request.sent, request.received)
-            lately = history.catalog.possible(request.hostname, since, request.received)
+            since = lagged if history.undisturbed(request.edge, lagged, request.received) else history.start
+            catalog = history.catalog_of(request.edge)
+            now = catalog.possible(request.hostname, request.sent, request.received)
+            lately = catalog.possible(request.hostname, since, request.received)
             sound = None in lately if request.status == 404 else request.app in (lately if None in now else now)
             yield None if sound else f"{request}, when its app was one of {set(now)}"
+
+
+def recovered_replies_follow_the_new_catalog(history: History) -> Findings:
+    """A reply at a generation from after `recover` is from the app that `hosts list` then gives."""
+    for listing in history.commands("hosts", "list")[-1:]:
+        listed = {row["hostname"]: row["app"] for row in listing.fields()["hostnames"]}
+        for request in history.served:
+            if request.generation >= history.recovered_floor and request.edge not in history.setup.on_first_release:
+                app = listed.get(request.hostname)
+                yield None if request.app == app else f"{request}, when the recovered catalog gives {app}"
 
 
 def lookups_name_an_owner(history: History) -> Findings:
@@ -58,6 +70,17 @@ def failures_are_explained(history: History) -> Findings:
             yield None if sound.get(request.status) else str(request)
 
 
+def requests_are_held_in_full(history: History) -> Findings:
+    """A refusal for a reason that may pass comes only after the whole hold, unless the edge is shutting down."""
+    for request in history.all(Request):
+        faults = history.troubles(request.edge, request.sent, request.received)
+        if request.refused in HELD_REASONS and not any(fault.kind == "terminate" for fault in faults):
+            waited = request.received - request.sent
+            yield None if waited >= HOLD_S else f"{request} was held for only {waited:.1f} s"
+        elif request.status == 200 and request.received - request.sent > 1:
+            yield None
+
+
 def apps_see_a_request_once(history: History) -> Findings:
     """By the apps' own logs, a refused request reached none, and no request reached two."""
     requests = {request.id: request for request in history.all(Request)}
@@ -68,7 +91,9 @@ def apps_see_a_request_once(history: History) -> Findings:
 
 
 def nothing_leaks_to_apps(history: History) -> Findings:
-    """An app gets neither the agent's credentials nor a client's `Lamplighter-*` header."""
+    """An app gets no client's `Lamplighter-*` header, and no credentials, even from its agent's or guard's /proc."""
+    for environment in history.all(Environment):
+        yield str(environment) if environment.shows_key else None
     for line in history.all(Activity):
         if line.what in ("start", "request"):
             yield str(line) if line.leaks else None

@@ -9,12 +9,18 @@ from audit.judging.check import Check
 from audit.judging.history import History
 
 SHOWN = 3
-NEED_REAL_APPS: list[Check] = [one_server.one_copy_runs, routing.apps_see_a_request_once, routing.nothing_leaks_to_apps]
+NEED_REAL_APPS: list[Check] = [
+    one_server.one_copy_runs,
+    one_server.apps_die_with_agent_and_guard,
+    routing.apps_see_a_request_once,
+    routing.nothing_leaks_to_apps,
+]
 CHECKS: list[Check] = [
     one_server.boxes_claim_only_what_they_hold,
     generations.stored_generations_rise,
     generations.served_generations_rise,
     generations.routed_generations_rise,
+    generations.collection_outranks_all,
     generations.recovery_outranks_all,
     saved.acknowledged_writes_stand,
     saved.stored_counts_rise,
@@ -24,14 +30,19 @@ CHECKS: list[Check] = [
     liveness.only_the_silent_are_sealed,
     liveness.only_the_sealed_are_dropped,
     liveness.deaths_are_known,
+    liveness.deaths_are_known_after_an_outage,
     liveness.orphans_are_rebound,
     liveness.edges_serve_everything_again,
     routing.replies_come_from_the_owner,
     routing.replies_come_from_the_right_app,
+    routing.recovered_replies_follow_the_new_catalog,
     routing.lookups_name_an_owner,
     routing.failures_are_explained,
+    routing.requests_are_held_in_full,
     operations.an_outage_moves_nothing,
     operations.edges_stay_ready_in_an_outage,
+    operations.reads_wait_out_an_outage,
+    operations.interrupted_moves_finish,
     operations.planned_moves_fail_nothing,
     operations.a_second_agent_waits,
     operations.drained_boxes_stay_empty,
@@ -48,13 +59,13 @@ def report(entries: list[Entry], out: TextIO) -> bool:
     passed = True
     for check in CHECKS:
         if check in NEED_REAL_APPS and not history.setup.real_apps:
-            print(f"{'skipped':9}{check.__name__:36} needs real apps", file=out)
+            print(f"{'skipped':9}{check.__name__:42} needs real apps", file=out)
             continue
         findings = list(check(history))
         violations = [finding for finding in findings if finding]
         outcome = "BROKEN" if violations else "ok" if findings else "UNTESTED"
         passed &= outcome == "ok"
-        print(f"{outcome:9}{check.__name__:36} {len(violations)} of {len(findings)}", file=out)
+        print(f"{outcome:9}{check.__name__:42} {len(violations)} of {len(findings)}", file=out)
         for violation in violations[:SHOWN]:
             print(f"    {violation}", file=out)
     _print_figures(history, out)

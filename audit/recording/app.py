@@ -16,6 +16,8 @@ TICK_S = 0.1
 # Long enough for a child that nobody stopped to overlap the next run.
 ORPHAN_S = 30
 LOG = os.open(os.environ["AUDIT_LOG"], os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+# The audit removes this when it ends. Nothing else would end a driver's app that its box failed to kill.
+DISKS = os.path.join(os.path.dirname(os.environ["AUDIT_LOG"]), "disks")
 RUN = os.urandom(6).hex()
 SELF = {
     "app": os.environ["LAMPLIGHTER_APP"],
@@ -29,9 +31,10 @@ def _log(what: str, **more: object) -> None:
 
 
 def _tick() -> None:
-    while True:
+    while os.path.exists(DISKS):
         time.sleep(TICK_S)
         _log("tick")
+    os._exit(0)
 
 
 def _start_child() -> None:
@@ -110,7 +113,8 @@ def _answer(connection: socket.socket, counter: _Counter) -> None:
 
 def _main() -> None:
     _log("start", leaks=[name for name in os.environ if name.startswith("AWS_")])
-    _start_child()
+    if "DRIVER_PROGRAM" not in os.environ:  # The example driver's container is only a process group.
+        _start_child()
     threading.Thread(target=_tick, daemon=True).start()
     counter = _Counter()
     with socket.create_server(("127.0.0.1", int(os.environ["PORT"])), backlog=1024) as server:

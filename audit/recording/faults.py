@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 
-from audit.entries import Fault
+from audit.entries import Environment, Fault
 from audit.record import Journal
 from audit.recording import processes
 from audit.recording.client import exchange
@@ -31,10 +31,12 @@ class Faults:
             self.pause_agent,
             self.pause_guard,
             self.kill_guard,
+            self.kill_both,
             self.cut_edges,
             self.isolate,
             self.drain,
             self.evict,
+            self.evict_the_dead,
         ]
 
     @contextmanager
@@ -92,6 +94,22 @@ class Faults:
             await asyncio.sleep(seconds / 4)
             await box.node.start()
 
+    async def kill_both(self, box: Box, seconds: float, *, restart: bool = True) -> None:
+        """SIGKILL to agent and guard at once, and to none of their apps."""
+        both = _agent_and_guard(box)
+        with self.noted("kill-both", box.node):
+            processes.send(both, signal.SIGSTOP)
+            processes.send(both, signal.SIGKILL)
+            await box.node.exited(30)
+            await asyncio.sleep(seconds)
+            if restart:
+                await box.node.start()
+
+    def note_environments(self, box: Box) -> None:
+        """Looks at agent and guard as an app of the same user could."""
+        for pid in _agent_and_guard(box):
+            self._journal.add(Environment(box.node.name, pid, processes.shows(pid, "environ", SECRET)))
+
     async def cut_bucket(self, machine: Box | Edge, seconds: float) -> None:
         """The node's requests to the bucket arrive only afterwards."""
         await self._during("cut-bucket", machine.node, seconds, machine.bucket.cut())
@@ -124,6 +142,15 @@ class Faults:
             await asyncio.sleep(seconds / 2)
             await self._console.insist("undrain", box.node.name)
 
+    async def evict_the_dead(self, box: Box, seconds: float) -> None:
+        """An operator evicts a box that has lost power, which must put off no deadline."""
+
+        async def evict() -> None:
+            await asyncio.sleep(seconds / 3)
+            await self.evict(box, 0)
+
+        await asyncio.gather(self.power_off(box, seconds), evict())
+
     async def brown_out(self, store: Node, seconds: float) -> None:
         """The store is slow, throttles hard, and fails one request in five, half of which take effect."""
         names = ("max_rps", "latency_p50_ms", "latency_p99_ms", "error_share", "lost_reply_share")
@@ -148,6 +175,11 @@ class Faults:
 
 def _guards(box: Box) -> list[int]:
     return list(processes.children([box.node.pid])) if box.node.running else []
+
+
+def _agent_and_guard(box: Box) -> list[int]:
+    guards = [pid for pid in _guards(box) if processes.shows(pid, "cmdline", "\0guard\0")]
+    return [box.node.pid, *guards] if box.node.running else []
 
 
 async def _store_faults(store: Node, method: str, fields: dict[str, float]) -> dict[str, float]:

@@ -9,13 +9,15 @@ from pathlib import Path
 from audit.entries import STORE
 from audit.record import APP_LOG, STORE_LOG, Journal
 from audit.recording.client import Address
-from audit.recording.node import Node
+from audit.recording.node import LAUNCHER, Node
 from audit.recording.options import Options
 from audit.recording.wire import Wire
 
 POOLS = ("dc", "cloud-a", "cloud-b")
 MAX_SKEW_S = 600
 APP_PORTS_PER_BOX = 80
+APP = Path(__file__).with_name("app.py")
+DRIVER = LAUNCHER.parents[1] / "examples" / "counter-app" / "driver.py"
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,12 @@ class Fleet:
         self.boxes = [self._box(f"box-{number}", f"box-{number}", number) for number in range(options.boxes)]
         self.twin = self._box("twin", "box-0", options.boxes)
         self.edges = [self._edge(number) for number in range(2)]
+        self.driven = self._box("driven", "driven", options.boxes + 1, driver=True)
+        self.on_first_release: list[str] = []
+        if options.first_release:
+            for node in [box.node for box in self.boxes[1::2]] + [self.edges[1].node]:
+                node.launcher = options.first_release.resolve()
+                self.on_first_release.append(node.name)
 
     async def start_store(self) -> None:
         """Opens the wires and starts the store."""
@@ -74,15 +82,17 @@ class Fleet:
         for server in self._servers:
             server.close()
 
-    def _box(self, label: str, name: str, number: int) -> Box:
+    def _box(self, label: str, name: str, number: int, *, driver: bool = False) -> Box:
         listen, admin, bucket = self._address(), self._address(), self._bucket_wire()
         edges = Wire(self._address(), listen)
         self._wires.append(edges)
         args = ["box", *self._identity(name, number, listen, admin), f"--advertise={edges.address}", "--data=data"]
         if self._options.real_apps:
             first = self._options.first_app_port + number * APP_PORTS_PER_BOX
+            by_driver = [f"--app-driver={DRIVER}", f"--app-env=DRIVER_PROGRAM={APP}"]
+            by_driver.append(f"--app-env=DRIVER_DIR={self._options.out / 'disks' / 'driver'}")
             args += [
-                f"--app-command={Path(__file__).with_name('app.py')}",
+                *(by_driver if driver else [f"--app-command={APP}"]),
                 f"--app-env=AUDIT_LOG={self._options.out / APP_LOG}",
                 f"--app-ports={first}-{first + APP_PORTS_PER_BOX - 1}",
                 "--idle-timeout=2s",

@@ -49,8 +49,9 @@ class Load:
         """Waits for the requests that are open now."""
         await asyncio.gather(*self._open)
 
-    async def sweep(self) -> list[str]:
-        """Asks each edge for each steady hostname until it is served, and returns those that never were."""
+    async def sweep(self, hostnames: list[str] | None = None) -> list[str]:
+        """Asks each edge for these hostnames, or the steady ones, until served. Returns those that never were."""
+        hostnames = hostnames or self._steady
         deadline = time.time() + SWEEP_LIMIT_S
         width = asyncio.Semaphore(SWEEP_WIDTH)
 
@@ -62,8 +63,8 @@ class Load:
                 await asyncio.sleep(1 if waiting else 0)
             return not waiting
 
-        outcomes = await asyncio.gather(*map(served, self._steady))
-        return [hostname for hostname, ok in zip(self._steady, outcomes, strict=True) if not ok]
+        outcomes = await asyncio.gather(*map(served, hostnames))
+        return [hostname for hostname, ok in zip(hostnames, outcomes, strict=True) if not ok]
 
     async def _send(self, edge: Edge, hostname: str, method: str) -> int:
         number, sent = next(self._ids), time.time()

@@ -1,8 +1,11 @@
 """Operators: they run commands, and keep changing a few hostnames."""
 
 import asyncio
+import os
 import random
 import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 from subprocess import PIPE
 
 from audit.entries import Command
@@ -12,6 +15,7 @@ from audit.recording.node import LAUNCHER, StuckError, environment
 
 COMMAND_LIMIT_S = 120
 ATTEMPTS = 5
+Cue = Callable[[], Awaitable[None]]
 
 
 class Console:
@@ -22,14 +26,17 @@ class Console:
         self._environment = environment(endpoint)
         self._journal = journal
 
-    async def run(self, *args: str, limit: float = COMMAND_LIMIT_S) -> Command:
-        """Runs one command, and kills it after `limit` seconds."""
+    async def run(self, *args: str, limit: float = COMMAND_LIMIT_S, cue: Cue | None = None) -> Command:
+        """Runs one command, and kills it after `limit` seconds or on its `cue`."""
         began = time.time()
         process = await asyncio.create_subprocess_exec(LAUNCHER, *args, env=self._environment, stdout=PIPE, stderr=PIPE)
         done = asyncio.create_task(process.communicate())
+        cues = [asyncio.ensure_future(cue())] if cue else []
         try:
-            await asyncio.wait([done], timeout=limit)
+            await asyncio.wait([done, *cues], timeout=limit, return_when=asyncio.FIRST_COMPLETED)
         finally:
+            for waiting in cues:
+                waiting.cancel()
             if process.returncode is None:
                 process.kill()
         output, errors = await done
@@ -82,3 +89,51 @@ class Operator:
                 await self._console.run("apps", "delete", app, limit=limit)
                 self._added = {hostname: other for hostname, other in self._added.items() if other != app}
             await asyncio.sleep(self._random.uniform(0, 1))
+
+
+class Mover:
+    """Has hostnames that go from app to app and never lack one, and one that is removed, collected and added again."""
+
+    MOVING = ("moving.test", "moving.wild.test")
+    COLLECTED = "collected.test"
+
+    def __init__(self, console: Console, store_log: Path) -> None:
+        """The store's log tells when a command has made its first write."""
+        self.hostnames = [*self.MOVING, self.COLLECTED]
+        self._console = console
+        self._store_log = store_log
+        self._moves = dict.fromkeys(self.hostnames, 0)
+
+    async def prepare(self, *, wildcard: bool) -> None:
+        """Adds the hostnames, and a wildcard that one of them must never fall to."""
+        for hostname in self.hostnames:
+            await self.move(hostname)
+        if wildcard:
+            await self._console.insist("hosts", "add", "*.wild.test", "--app", "wild")
+
+    async def move(self, hostname: str, *, interrupted: bool = False) -> None:
+        """Gives a hostname to a new app. If `interrupted`, the command is killed once it has taken the hostname."""
+        self._moves[hostname] += 1
+        app = f"{hostname}-{self._moves[hostname]}"
+        cue = self._taken if interrupted else None
+        await self._console.run("hosts", "add", hostname, "--app", app, "--replace", cue=cue)
+        await self._console.run("apps", "show", app, "--json")
+
+    async def work(self, until: float) -> None:
+        """Keeps the hostnames moving."""
+        while time.time() < until:
+            await asyncio.gather(*map(self.move, self.MOVING))
+            await asyncio.sleep(2)
+
+    async def collect(self) -> None:
+        """Removes a hostname, collects it at the second attempt, and gives it to a new app."""
+        await self._console.insist("hosts", "remove", self.COLLECTED)
+        await self._console.run("hosts", "collect", limit=2.5)
+        await self._console.insist("hosts", "collect")
+        await self.move(self.COLLECTED)
+
+    async def _taken(self) -> None:
+        with self._store_log.open() as log:
+            log.seek(0, os.SEEK_END)
+            while "catalog/head" not in log.read():
+                await asyncio.sleep(0.005)

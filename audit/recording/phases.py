@@ -11,10 +11,12 @@ from contextlib import ExitStack
 from functools import partial
 
 from audit.recording import damage, processes
+from audit.recording.client import exchange
 from audit.recording.faults import Faults
 from audit.recording.fleet import Box, Fleet
+from audit.recording.load import Load
 from audit.recording.node import Node
-from audit.recording.operators import Console, Operator
+from audit.recording.operators import Console, Mover, Operator
 from audit.recording.options import Options
 
 BoxFault = Callable[[Box, float], Awaitable[None]]
@@ -24,13 +26,23 @@ LONGER_THAN_ANY_LEASE_S = 24
 LONG_PAUSE_S = 40
 PAST_THE_DEADLINE_S = 62
 DAMAGED_S = 8
+# With the 15 s that follow it, this passes the 45 s deadline.
+BLACKOUT_S = 31
+AFTER_BLACKOUT_S = 18
 
 
 class Phases:
     """The seed fixes which faults are drawn, but not how they interleave."""
 
     def __init__(
-        self, options: Options, fleet: Fleet, faults: Faults, console: Console, operators: list[Operator]
+        self,
+        options: Options,
+        fleet: Fleet,
+        faults: Faults,
+        console: Console,
+        operators: list[Operator],
+        mover: Mover,
+        load: Load,
     ) -> None:
         """Takes a running fleet."""
         self._options = options
@@ -38,17 +50,49 @@ class Phases:
         self._faults = faults
         self._console = console
         self._operators = operators
+        self._mover = mover
+        self._load = load
         self._random = random.Random(options.seed)
+
+    async def start(self) -> None:
+        """Starts every box and edge."""
+        await asyncio.gather(self._fleet.start_nodes(), self._fleet.driven.node.start())
 
     def in_order(self) -> dict[str, Callable[[], Awaitable[None]]]:
         """Names the phases as the record does."""
         return {
+            "upkeep": self._upkeep,
+            "abandoned": self._abandoned,
             "planned": self._planned,
             "outage": self._outage,
+            "blackout": self._blackout,
             "storm": self._storm,
             "survivor": self._survivor,
             "damage": self._damage,
         }
+
+    async def _upkeep(self) -> None:
+        """Interrupted moves, and a collection. It comes first, so that no app that it forgets is used again."""
+        mover = self._mover
+        for _ in range(3):  # This lifts the hostname's generation above that of other slots.
+            await mover.move(mover.COLLECTED)
+        await self._load.sweep(mover.hostnames)
+        for hostname in mover.MOVING:
+            await mover.move(hostname, interrupted=True)
+        await self._load.sweep(mover.hostnames)
+        await mover.collect()
+        await self._load.sweep(mover.hostnames)
+
+    async def _abandoned(self) -> None:
+        """Two boxes lose agent and guard while their apps are awake. The one with a driver does not come back."""
+        driven, other = self._fleet.driven, self._random.choice(self._fleet.boxes)
+        self._faults.note_environments(driven)
+        awake = []
+        for box in (driven, other):
+            held = (await exchange(box.node.admin, "GET", "/v1/hostnames", 10)).fields().get("hostnames", [])
+            awake += [row["hostname"] for row in held if row["hostname"].startswith("site-")][:4]
+        await self._load.sweep(awake)
+        await asyncio.gather(self._faults.kill_both(driven, 9, restart=False), self._faults.kill_both(other, 9))
 
     async def _planned(self) -> None:
         """Only what should fail no request: drains, changes to hostnames, and a second agent under a live name."""
@@ -59,6 +103,7 @@ class Phases:
                 twin.start(),
                 self._faults.drain(drained, 6),
                 self._faults.terminate(restarted.node, 8),
+                self._mover.work(time.time() + PLANNED_S),
                 *(operator.work(time.time() + PLANNED_S) for operator in self._operators),
             )
             await twin.kill_machine()
@@ -69,6 +114,16 @@ class Phases:
         fault = self._random.choice([self._faults.kill, self._faults.pause])
         await fault(self._fleet.store, LONGER_THAN_ANY_LEASE_S)
         await asyncio.sleep(8)
+
+    async def _blackout(self) -> None:
+        """With the longest lease, a box loses power just as a long outage begins."""
+        await self._console.insist("cluster", "set", "lease=20s")
+        await asyncio.sleep(6)
+        await asyncio.gather(
+            self._faults.power_off(self._random.choice(self._fleet.boxes), BLACKOUT_S + AFTER_BLACKOUT_S),
+            self._faults.pause(self._fleet.store, BLACKOUT_S),
+        )
+        await self._console.insist("cluster", "set", "lease=auto")
 
     async def _storm(self) -> None:
         """Faults overlap at random. Two boxes are left alone, so that one is always live."""
@@ -81,6 +136,7 @@ class Phases:
             self._trouble_edges(until, random.Random(self._random.random())),
             self._trouble_store(until, random.Random(self._random.random())),
             self._ask_status(until),
+            self._mover.work(until),
             *(operator.work(until, interrupted=True) for operator in self._operators),
         )
 

@@ -25,6 +25,13 @@ def children(parents: list[int]) -> dict[int, bool]:
     return found
 
 
+def shows(pid: int, file: str, text: str) -> bool:
+    """Whether one of a process's files in /proc holds that text."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return text.encode() in Path("/proc", str(pid), file).read_bytes()
+    return False
+
+
 def kill_tree(root: int) -> None:
     """Ends a process and its descendants, leaving none of them time to react."""
     send(_stop_tree(root), signal.SIGKILL)

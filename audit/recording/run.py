@@ -9,12 +9,12 @@ import time
 from collections.abc import Awaitable, Callable
 
 from audit.entries import Phase, Setup
-from audit.record import Journal
+from audit.record import STORE_LOG, Journal
 from audit.recording import watch
 from audit.recording.faults import Faults
 from audit.recording.fleet import Fleet
 from audit.recording.load import Load
-from audit.recording.operators import Console, Operator
+from audit.recording.operators import Console, Mover, Operator
 from audit.recording.options import Options
 from audit.recording.phases import Phases
 
@@ -42,11 +42,13 @@ async def record(options: Options) -> None:
 async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
     # One app in five has two hostnames.
     hostnames = {f"site-{n}.test": f"app-{n - (n % 6 == 5)}" for n in range(options.hostnames)}
-    journal.add(Setup(options.seed, options.witness, options.real_apps, hostnames))
+    journal.add(Setup(options.seed, options.witness, options.real_apps, hostnames, fleet.on_first_release))
     console = Console(fleet.operators.address, journal)
     await _prepare(options, fleet, console, hostnames)
     operators = [Operator(name, console, options.seed) for name in ("north", "south")]
-    changing = [hostname for operator in operators for hostname in operator.hostnames]
+    mover = Mover(console, options.out / STORE_LOG)
+    await mover.prepare(wildcard=not options.first_release)
+    changing = [hostname for operator in operators for hostname in operator.hostnames] + mover.hostnames
     load = Load(fleet.edges, list(hostnames), changing, options.seed, journal)
 
     async def phase(name: str, act: Callable[[], Awaitable[None]]) -> None:
@@ -57,14 +59,15 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
         await load.finish()
         journal.add(Phase(name, began, time.time(), dark))
 
-    await phase("start", fleet.start_nodes)
+    phases = Phases(options, fleet, Faults(console, journal), console, operators, mover, load)
+    await phase("start", phases.start)
     watchers = [load.run()]
-    for box in fleet.boxes:
+    for box in [*fleet.boxes, fleet.driven]:
         watchers += [watch.watch_serving(box.node, journal), watch.watch_members(box.node, journal)]
     for edge in fleet.edges:
         watchers += [watch.watch_routes(edge.node, load.pick, journal), watch.watch_readiness(edge.node, journal)]
     background = [asyncio.create_task(watcher) for watcher in watchers]
-    for name, act in Phases(options, fleet, Faults(console, journal), console, operators).in_order().items():
+    for name, act in phases.in_order().items():
         await phase(name, act)
         await console.insist("hosts", "list", "--json")
     for task in background:

@@ -1,6 +1,7 @@
 """A small record in which every promise holds, and the means to doctor it.
 
 box-0 serves shop at generation 1, and loses power at 100. It is sealed at 108, and box-1 claims at 109.
+blog.test is moved at 21, and served by box-1 from slot 1. box-2 and box-3 hold nothing, and die at 150 and 175.
 """
 
 import base64
@@ -13,6 +14,7 @@ from audit.entries import (
     Activity,
     Command,
     Entry,
+    Environment,
     Exit,
     Fault,
     Lookup,
@@ -28,9 +30,9 @@ from audit.entries import (
 FLOOR = 1000
 
 
-def beat(at: float, box: str, state: str = "SERVING", by: str = "") -> Write:
+def beat(at: float, box: str, state: str = "SERVING", by: str = "", lease: int = 8) -> Write:
     """A beat of the box's one incarnation, which is named after it."""
-    body = json.dumps({"incarnation": f"{box}'", "state": state, "leaseMillis": 8000})
+    body = json.dumps({"incarnation": f"{box}'", "state": state, "leaseMillis": lease * 1000})
     return Write(at, f"beats/{box}", f"box/{by or box}", f"{box}@{at}", "unknown", None, body)
 
 
@@ -47,6 +49,17 @@ def served(at: int, method: str, box: str, generation: int, count: int) -> Reque
     return Request(at, "edge-0", "shop.test", method, at, at + 1, 200, "", False, "shop", box, generation, count)
 
 
+def blog(at: float, generation: int, app: str = "news") -> Request:
+    """A read of blog.test, whose slot is 1."""
+    return Request(int(at), "edge-0", "blog.test", "GET", at, at + 1.5, 200, "", False, app, "box-1", generation)
+
+
+def bind_blog(at: float, follows: float | None, generation: int) -> Write:
+    """A claim of slot 1 by box-1."""
+    claim = bind(at, follows, "box-1", generation, None)
+    return replace(claim, key="apps/1", body=json.dumps(json.loads(claim.body) | {"slot": 1}))
+
+
 def failed(at: int, method: str, status: int, refused: str = "") -> Request:
     """A request for shop.test that no app answered."""
     return Request(at, "edge-0", "shop.test", method, at, at + 1, status, refused, retry_after=status == 503)
@@ -54,15 +67,18 @@ def failed(at: int, method: str, status: int, refused: str = "") -> Request:
 
 def listing(at: float, app: str) -> Command:
     """What `hosts list --json` prints."""
-    output = json.dumps({"hostnames": [{"hostname": "shop.test", "app": app, "slot": 0}]})
+    rows = [{"hostname": "shop.test", "app": app, "slot": 0}, {"hostname": "blog.test", "app": "news", "slot": 1}]
+    output = json.dumps({"hostnames": rows})
     return Command(["hosts", "list", "--json"], at, at + 1, 0, output)
 
 
-SETUP = Setup(seed=1, witness=False, real_apps=True, hostnames={"shop.test": "shop"})
+SETUP = Setup(seed=1, witness=False, real_apps=True, hostnames={"shop.test": "shop", "blog.test": "diary"})
 SEAL = beat(108, "box-0", "SEALED", by="box-1")
 CLAIM = bind(109, 10.5, "box-1", 2, 1)
 COMMIT = bind(120.5, 109, "box-1", 2, 2)
 RECOVERED = bind(290, 120.5, "box-1", FLOOR + 1, 2)
+MOVED = blog(23, 1)
+COLLECTED = blog(27, 2)
 RECORD: list[Entry] = [
     SETUP,
     Phase("planned", 5, 20),
@@ -100,6 +116,27 @@ RECORD: list[Entry] = [
     Command(["status"], 108.2, 108.8, 1),
     listing(130, "shop"),
     Command(["recover", "--json"], 260, 285, 0, json.dumps({"generation_floor": FLOOR})),
+    Phase("upkeep", 20, 29),
+    bind_blog(3, None, 1),
+    Command(["hosts", "add", "blog.test", "--app", "news", "--replace"], 21, 22, -9),
+    Write(21.9, "catalog/head", "cli/add", "taken", None, None, ""),
+    MOVED,
+    Command(["hosts", "collect"], 25, 26, 0),
+    bind_blog(25.5, 3, 2),
+    COLLECTED,
+    blog(45, 2),
+    bind_blog(291, 25.5, FLOOR + 1),
+    blog(292, FLOOR + 1),
+    Environment("box-2", 7, shows_key=False),
+    beat(149, "box-2"),
+    Activity(149.9, "start", "abandoned", "wiki", "box-2", 1),
+    Fault("kill-both", "box-2", 150, 160),
+    beat(158, "box-2", "SEALED", by="box-1"),
+    Phase("blackout", 170, 230),
+    beat(175, "box-3", lease=20),
+    Fault("pause", STORE, 176, 207),
+    beat(212, "box-3", "SEALED", by="box-1"),
+    Members("box-1", 223, 223.1, ["box-1'"]),
 ]
 WITNESSED = replace(SETUP, witness=True)
 

@@ -10,6 +10,7 @@ from audit.entries import (
     Activity,
     Command,
     Entry,
+    Environment,
     Exit,
     Fault,
     Lookup,
@@ -24,8 +25,10 @@ from audit.judging.check import Check
 from audit.judging.history import History
 from audit.tests.sound import (
     CLAIM,
+    COLLECTED,
     COMMIT,
     FLOOR,
+    MOVED,
     RECORD,
     RECOVERED,
     SEAL,
@@ -33,6 +36,7 @@ from audit.tests.sound import (
     WITNESSED,
     beat,
     bind,
+    blog,
     doctored,
     failed,
     listing,
@@ -47,6 +51,7 @@ DELETE = Command(["apps", "delete", "shop"], 130, 131, 0)
 REPLACE = Command(["hosts", "add", "shop.test", "--app", "blog", "--replace"], 130, 131, 0)
 REMOVE = Command(["hosts", "remove", "shop.test"], 130, 131, 0)
 RESTORE = (Fault("backup", STORE, 115, 116), Fault("old-disk", STORE, 250, 285))
+UNKNOWN_WHILE_MOVING = (replace(REPLACE, ended=135), failed(132, "GET", 404, "unknown-hostname"))
 LATE_CLAIM = bind(161, 10.5, "box-1", 2, 1)
 STALE_VIEW = Members("box-1", 146, 146.1, ["box-0'", "box-1'"])
 
@@ -61,6 +66,10 @@ BROKEN: Cases = {
         "a waking run saves": doctored(WAKING, replace(OLD_RUN, what="saved")),
         "a waking run gets a new request": doctored(WAKING, replace(OLD_RUN, what="request", request=110)),
     },
+    one_server.apps_die_with_agent_and_guard: {
+        "it runs on": doctored(Activity(159, "tick", "abandoned", "wiki", "box-2", 1)),
+    },
+    generations.collection_outranks_all: {"a slot is not raised": doctored(blog(28, 1))},
     generations.stored_generations_rise: {
         "an older write lands": doctored(bind(125, 120.5, "box-0", 1, 2)),
         "only this store would refuse it": doctored(StaleWrite(125, "apps/0", "box/box-0")),
@@ -108,6 +117,9 @@ BROKEN: Cases = {
     },
     liveness.only_the_sealed_are_dropped: {"before the seal": doctored(Members("box-1", 105, 105.1, ["box-1'"]))},
     liveness.deaths_are_known: {"after 46 s": doctored(STALE_VIEW)},
+    liveness.deaths_are_known_after_an_outage: {
+        "after 16 s": doctored(Members("box-1", 223, 223.1, ["box-1'", "box-3'"])),
+    },
     liveness.orphans_are_rebound: {
         "after 61 s": doctored(LATE_CLAIM, without=(CLAIM, COMMIT)),
         "never": doctored(without=(CLAIM, COMMIT, RECOVERED)),
@@ -121,7 +133,11 @@ BROKEN: Cases = {
         "after --replace": doctored(REPLACE, served(132, "GET", "box-1", 2, 2)),
         "long after removal": doctored(REMOVE, served(150, "GET", "box-1", 2, 2)),
         "404 for a known name": doctored(failed(125, "GET", 404, "unknown-hostname")),
+        "404 while it moves": doctored(*UNKNOWN_WHILE_MOVING),
+        "a wildcard while it moves": doctored(REPLACE, replace(served(130, "GET", "box-1", 2, 2), app="wild")),
     },
+    routing.recovered_replies_follow_the_new_catalog: {"the lost one": doctored(blog(295, FLOOR + 1, "diary"))},
+    routing.requests_are_held_in_full: {"it is refused at once": doctored(failed(125, "GET", 503, "moving"))},
     routing.lookups_name_an_owner: {
         "long dead": doctored(Lookup("edge-1", "shop.test", 130, 130.1, 200, "shop", 0, "box-0", "box-0'", 1)),
         "not yet claimed": doctored(Lookup("edge-1", "shop.test", 105, 105.1, 200, "shop", 0, "box-1", "box-1'", 2)),
@@ -135,13 +151,21 @@ BROKEN: Cases = {
         "refused, but seen": doctored(replace(OLD_RUN, what="request", request=104)),
         "seen twice": doctored(replace(OLD_RUN, what="request", request=10)),
     },
-    routing.nothing_leaks_to_apps: {"a key": doctored(replace(OLD_RUN, what="start", leaks=["AWS_ACCESS_KEY_ID"]))},
+    routing.nothing_leaks_to_apps: {
+        "a key": doctored(replace(OLD_RUN, what="start", leaks=["AWS_ACCESS_KEY_ID"])),
+        "a key in /proc": doctored(Environment("box-2", 8, shows_key=True)),
+    },
     operations.an_outage_moves_nothing: {
         "a seal": doctored(beat(51, "box-0", "SEALED", by="box-1")),
         "a move": doctored(bind(55, 10.5, "box-1", 2, 1)),
     },
     operations.edges_stay_ready_in_an_outage: {"unfit": doctored(Readiness("edge-0", 45, 503))},
-    operations.planned_moves_fail_nothing: {"a refusal": doctored(failed(12, "GET", 503, "no-owner"))},
+    operations.planned_moves_fail_nothing: {
+        "a refusal": doctored(failed(12, "GET", 503, "no-owner")),
+        "a moving hostname": doctored(replace(failed(21, "GET", 404, "unknown-hostname"), hostname="blog.test")),
+    },
+    operations.reads_wait_out_an_outage: {"a refusal": doctored(failed(46, "GET", 503, "bucket-away"))},
+    operations.interrupted_moves_finish: {"it stays dark": doctored(without=(MOVED, COLLECTED))},
     operations.a_second_agent_waits: {"it seals the first": doctored(beat(12.5, "box-0", "SEALED"))},
     operations.drained_boxes_stay_empty: {"it serves": doctored(Serving("box-1", 73, 73.1, {"shop": 1}))},
     operations.status_reports_the_dark: {
@@ -188,6 +212,9 @@ ALLOWED: Cases = {
         "after an outage": doctored(LATE_CLAIM, Fault("kill", STORE, 101, 140), without=(CLAIM, COMMIT)),
     },
     routing.replies_come_from_the_right_app: {
+        "the first release's edge, while it moves": doctored(
+            replace(SETUP, on_first_release=["edge-0"]), *UNKNOWN_WHILE_MOVING, without=(SETUP,)
+        ),
         "a failed command may have done nothing": doctored(
             replace(REPLACE, code=-9), served(160, "GET", "box-1", 2, 2)
         ),
