@@ -128,7 +128,9 @@ class Mover:
     async def collect(self) -> None:
         """Removes a hostname, collects it at the second attempt, and gives it to a new app."""
         await self._console.insist("hosts", "remove", self.COLLECTED)
-        await self._console.run("hosts", "collect", limit=2.5)
+        apps = [f"{self.COLLECTED}-{number + 1}" for number in range(self._moves[self.COLLECTED])]
+        await asyncio.gather(*(self._console.insist("apps", "delete", app) for app in apps))  # Or their rows stay.
+        await self._console.run("hosts", "collect", limit=6)
         await self._console.insist("hosts", "collect")
         await self.move(self.COLLECTED)
 

@@ -85,7 +85,7 @@ class Phases:
 
     async def _abandoned(self) -> None:
         """Two boxes lose agent and guard while their apps are awake. The one with a driver does not come back."""
-        driven, other = self._fleet.driven, self._random.choice(self._fleet.boxes)
+        driven, other = self._fleet.driven, self._random.choice(self._fleet.boxes[1:])
         self._faults.note_environments(driven)
         awake = []
         for box in (driven, other):

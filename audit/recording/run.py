@@ -18,6 +18,8 @@ from audit.recording.operators import Console, Mover, Operator
 from audit.recording.options import Options
 from audit.recording.phases import Phases
 
+SPARE_SLOTS = 60
+
 
 async def record(options: Options) -> None:
     """Writes a record into `options.out`. Whatever happens, no process is left behind."""
@@ -79,7 +81,8 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
 async def _prepare(options: Options, fleet: Fleet, console: Console, hostnames: dict[str, str]) -> None:
     await console.insist("--version")
     await fleet.start_store()
-    await console.insist("init", *([f"--slots={options.slots}"] if options.slots else []))
+    # A collection opens every slot up to the limit, and the relays could not carry a failover of 16,384.
+    await console.insist("init", f"--slots={options.slots or options.hostnames + SPARE_SLOTS}")
     listing = options.out / "hostnames.csv"
     listing.write_text("hostname,app\n" + "".join(f"{hostname},{app}\n" for hostname, app in hostnames.items()))
     await console.insist("hosts", "import", str(listing))
