@@ -62,9 +62,9 @@ class Phases:
         """Names the phases as the record does."""
         return {
             "upkeep": self._upkeep,
+            "outage": self._outage,
             "abandoned": self._abandoned,
             "planned": self._planned,
-            "outage": self._outage,
             "blackout": self._blackout,
             "storm": self._storm,
             "survivor": self._survivor,
@@ -224,11 +224,14 @@ class Phases:
         return status.code == 0 and status.fields()["boxes"] == 1
 
     async def _quiet(self) -> None:
-        """Waits for rebalancing to end, so that any later move is the outage's doing."""
+        """Waits for rebalancing to end, so that any later move is the outage's doing.
+
+        A fleet is also `settled` before rebalancing begins, so no box may have left or joined since the start.
+        """
         calm = 0
         for _ in range(30):
             status = (await self._console.run("status", "--json")).fields()
-            whole = status.get("settled") and status["states"] == {"serving": len(self._fleet.boxes)}
+            whole = status.get("settled") and status["states"] == {"serving": len([*self._fleet.boxes, self._fleet.driven])}
             calm = calm + 1 if whole else 0
             if calm == 3:
                 return
