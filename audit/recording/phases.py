@@ -231,7 +231,9 @@ class Phases:
         calm = 0
         for _ in range(30):
             status = (await self._console.run("status", "--json")).fields()
-            whole = status.get("settled") and status["states"] == {"serving": len([*self._fleet.boxes, self._fleet.driven])}
+            whole = status.get("settled") and status["states"] == {
+                "serving": len([*self._fleet.boxes, self._fleet.driven])
+            }
             calm = calm + 1 if whole else 0
             if calm == 3:
                 return
