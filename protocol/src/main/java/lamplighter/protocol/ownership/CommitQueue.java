@@ -2,13 +2,13 @@ package lamplighter.protocol.ownership;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -45,6 +45,10 @@ final class CommitQueue {
 
         Entry(byte[] state) {
             this.state = state;
+        }
+
+        void answer(Tenure.Commit result) {
+            callers.forEach(caller -> caller.answer(result));
         }
     }
 
@@ -97,7 +101,7 @@ final class CommitQueue {
     }
 
     void saved() {
-        answerAll(sent, _ -> Tenure.Commit.SAVED);
+        answerSent(Tenure.Commit.SAVED);
     }
 
     /** The write was not acknowledged. Its commits wait again, behind nothing but later ones of their own apps. */
@@ -115,17 +119,27 @@ final class CommitQueue {
 
     /** The tenure is over. */
     void fence() {
-        answerAll(sent, _ -> Tenure.Commit.UNKNOWN);
-        answerAll(waiting, entry -> entry.exposed ? Tenure.Commit.UNKNOWN : Tenure.Commit.FENCED);
+        answerSent(Tenure.Commit.UNKNOWN);
+        fence(List.copyOf(waiting.keySet()));
+    }
+
+    /** These apps' waiting commits will never be sent. */
+    void fence(Collection<String> apps) {
+        for (String app : apps) {
+            Entry entry = waiting.remove(app);
+            if (entry != null) {
+                entry.answer(entry.exposed ? Tenure.Commit.UNKNOWN : Tenure.Commit.FENCED);
+            }
+        }
     }
 
     private LocalTick allowedAt(String app) {
         return nextAllowed.getOrDefault(app, LocalTick.LONG_AGO);
     }
 
-    private static void answerAll(Map<String, Entry> entries, Function<Entry, Tenure.Commit> result) {
-        List<Entry> all = List.copyOf(entries.values());
-        entries.clear();
-        all.forEach(entry -> entry.callers.forEach(caller -> caller.answer(result.apply(entry))));
+    private void answerSent(Tenure.Commit result) {
+        List<Entry> all = List.copyOf(sent.values());
+        sent.clear();
+        all.forEach(entry -> entry.answer(result));
     }
 }

@@ -117,8 +117,10 @@ public final class Holding implements Tenure {
 
     /** Takes the next step, if no call is under way. */
     void proceed() {
-        if (binding.order() != null) {
+        Binding.Order order = binding.order();
+        if (order != null) {
             retire("an operator changed its hostnames or deleted an app");
+            commits.fence(order.purge().keySet()); // The next claim would take whatever they saved.
         }
         if (calling || phase == Phase.OVER) {
             return;

@@ -25,9 +25,6 @@ final class CommitsKept extends Checker {
     private final Map<String, Long> newestSaved = new HashMap<>();
     private final Map<String, Integer> savedIn = new HashMap<>();
 
-    /** Commits that a dead owner landed on a deleted app, under the order that is to purge it. */
-    private final Set<Long> posthumous = new HashSet<>();
-
     private final Set<Long> landed = new HashSet<>();
     private final Set<Long> fenced = new HashSet<>();
     private final Set<String> doomed = new HashSet<>();
@@ -134,10 +131,7 @@ final class CommitsKept extends Checker {
     /** Only on an operator's word, and never by an old order that finds a new app of the same name. */
     private boolean mayPurge(String app, long count, Binding after) {
         TrueCatalog.Deletion last = ledger.catalog().deletionOf(app);
-        return doomed.contains(app)
-                && (count < last.count()
-                        || posthumous.contains(count)
-                        || after.purged().getOrDefault(app, 0L) > last.version());
+        return doomed.contains(app) && (count < last.count() || after.purged().getOrDefault(app, 0L) > last.version());
     }
 
     /** Once its tombstones are collected, the name of a deleted app can get a new slot before the old one is purged. */
@@ -157,11 +151,7 @@ final class CommitsKept extends Checker {
 
     private void lands(String app, long count, Binding before) {
         landed.add(count);
-        if (awaitsPurge(app, before)
-                && before.owner() != null
-                && ledger.roster().hasLeft(before.owner())) {
-            posthumous.add(count);
-        }
+
         newestLanded.merge(app, count, Math::max);
         if (before.owner() == null || generationOfCommit.getOrDefault(count, 0L) != before.generation()) {
             throw broken("commit %d of %s, made under generation %d, landed on generation %d of %s"

@@ -2,9 +2,12 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.operator.Assignment;
 import lamplighter.simulator.check.Life;
+import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.api.DisplayName;
 import org.junit.jupiter.api.Test;
@@ -208,5 +211,36 @@ class OwnershipCounterexamplesTest extends Incident {
 
         assertThat(owner()).isNotSameAs(dead);
         assertThat(shopsCount()).isZero();
+    }
+
+    @Test
+    void anOwnerThatWakesUnawaresSavesNothingThatAPurgeWillTake() {
+        open(3, 1);
+        post();
+        BoxMachine box = owner();
+        Life life = lifeOf(box);
+        int slot = shop().slot();
+        runUntilItHasBeaten(box);
+        edge().uplink().delayRequests("get roster", FOR_GOOD, seconds(21));
+        allBut(box).forEach(other -> other.uplink().delayRequests("get apps/", FOR_GOOD, seconds(21)));
+        box.uplink().delayRequests("get roster", FOR_GOOD, seconds(19));
+        box.uplink().delayRequests("put beats/", FOR_GOOD, seconds(19));
+        box.suspend(seconds(15));
+        runUntil(() -> !isMember(life));
+        complete(yard.operator().deleteApp(SHOP));
+        complete(yard.operator().add(List.of(new Assignment("new.example", SHOP)), false));
+        runUntil(() -> !box.isPaused());
+        var answers = new ArrayList<Answer>();
+
+        for (int request = 0; request < 20; request++) {
+            edge().request("new.example", true, answers::add);
+            runFor(0.1);
+        }
+
+        assertThat(answers)
+                .contains(new Answer.Failed("the app could not commit"))
+                .noneMatch(answer ->
+                        answer instanceof Answer.Served served && served.route().generation() == 1);
+        runUntil(() -> ledger.binding(slot).order() == null);
     }
 }
