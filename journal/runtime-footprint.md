@@ -66,6 +66,9 @@ burst had taken: malloc, from which a trim recovered 104 MiB, and G1, which shri
 | A concurrent marking every 30 s | Each calls off the last one's mixed collections, so an idle edge never compacts. |
 | **The same, at least three collections apart, with 4 MB regions and at most half the heap free** | Takes minutes, and pauses for about 15 ms. |
 
+An idle edge makes too few collections for that, and kept 328 MiB for three minutes. So one that has not collected for 15 s makes a full collection.
+At 45 s that never happened, because reading its metrics was enough to fill the young generation.
+
 With one edge, 300 boxes and two outages of 10,000 to 12,000 held requests, PSS went from 270 to 500 MiB and stayed there. With the markings and malloc trimmed,
 it went from 270 to 375 and back to 310, and the heap to its first 128 MiB. Compiled code and pooled connections also take some minutes to reach their level.
 

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The edge as a process, in front of real boxes. */
 class EdgeIT {
+    private static final String COMMITTED_HEAP = "lamplighter_heap_bytes{state=\"committed\"}";
+
     private static final String ENDLESS_APP = Tools.CHECKOUT
             .resolve("cli/src/test/resources/lamplighter/e2e/endless_app.py")
             .toString();
@@ -172,31 +174,45 @@ class EdgeIT {
     }
 
     @Test
-    void theHeapThatHeldRequestsTookIsGivenBackUnderTraffic() throws Exception {
-        String committed = "lamplighter_heap_bytes{state=\"committed\"}";
-        Daemon edge = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
-        List<SocketChannel> clients = new ArrayList<>();
+    void theHeapThatHeldRequestsTookIsGivenBackIdleOrUnderTraffic() throws Exception {
+        Daemon idle = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
+        Daemon busy = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
         try {
-            edge.awaitListening();
-            await().atMost(Cluster.PATIENCE).until(() -> edge.log().contains("listens on"));
-            String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nCookie: " + "c".repeat(30_000) + "\r\n";
-            byte[] request = (head + "Content-Length: 30000\r\n\r\n" + "b".repeat(30_000)).getBytes(US_ASCII);
-            for (int i = 0; i < 2000; i++) {
-                clients.add(offer(edge.listen(), request));
-            }
-            await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 2000);
-            assertThat(metric(edge, committed)).isGreaterThan(120e6);
-            for (SocketChannel client : clients) {
-                client.close();
-            }
-            await().atMost(Duration.ofMinutes(6)).until(() -> {
-                for (int i = 0; i < 20; i++) {
-                    send("GET", edge.listen() + "/", "Cookie", "c".repeat(30_000), "");
-                }
-                return metric(edge, committed) <= 96 << 20;
+            swell(idle);
+            swell(busy);
+            await().atMost(Duration.ofMinutes(3)).until(() -> {
+                browse(busy);
+                return metric(idle, COMMITTED_HEAP) <= 96 << 20;
+            });
+            await().atMost(Duration.ofMinutes(3)).until(() -> {
+                browse(busy);
+                return metric(busy, COMMITTED_HEAP) <= 96 << 20;
             });
         } finally {
-            edge.powerOff();
+            idle.powerOff();
+            busy.powerOff();
+        }
+    }
+
+    private void swell(Daemon edge) throws Exception {
+        edge.awaitListening();
+        await().atMost(Cluster.PATIENCE).until(() -> edge.log().contains("listens on"));
+        String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nCookie: " + "c".repeat(30_000) + "\r\n";
+        byte[] request = (head + "Content-Length: 30000\r\n\r\n" + "b".repeat(30_000)).getBytes(US_ASCII);
+        List<SocketChannel> clients = new ArrayList<>();
+        for (int i = 0; i < 2000; i++) {
+            clients.add(offer(edge.listen(), request));
+        }
+        await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 2000);
+        assertThat(metric(edge, COMMITTED_HEAP)).isGreaterThan(120e6);
+        for (SocketChannel client : clients) {
+            client.close();
+        }
+    }
+
+    private void browse(Daemon edge) throws Exception {
+        for (int i = 0; i < 20; i++) {
+            send("GET", edge.listen() + "/", "Cookie", "c".repeat(30_000), "");
         }
     }
 
