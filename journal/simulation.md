@@ -59,8 +59,9 @@ tests passed by luck.
 Two wrong turns. Letting all 30 boxes of a small fleet step in doubled the false seals under a tight throttle, from 20 to 40 in 400 runs, so the
 number is now bounded by the requests at stake. And holding a new agent to the 15 s failed 29 of 12,000 biased seeds, so it keeps its 45 s.
 
-Three failures were errors of `CommitsKept`. It took the end of a move for a second deletion, expected a deleted app's state in the name's
-new slot, and forbade purging what a dead owner had committed under the order to purge.
+Three failures were put down to errors of `CommitsKept`, and two were: it took the end of a move for a second deletion, and expected a deleted
+app's state in the name's new slot. The third was real. A dead owner had committed under an order to purge, and the checker was taught to excuse
+that (8f71269). A reviewer added the app again in between, and lost a confirmed commit. The excuse is gone, and such a commit is refused (063730a).
 
 The reference seeds that ran for over 15 minutes were lone survivors, and no livelock: `OneServer` scanned all 16,384 slots after each step.
 It now skips the steps that only served a read.

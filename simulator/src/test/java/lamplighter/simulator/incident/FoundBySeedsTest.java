@@ -131,6 +131,21 @@ class FoundBySeedsTest extends Incident {
     }
 
     @Test
+    void wardensThatDieAfterOnePulseDoNotCostAnElection() {
+        open(8, 0);
+        BoxMachine dead = bystanders().getFirst();
+        Life life = lifeOf(dead);
+        dead.powerOff();
+        yard.store().goAway(seconds(60), false);
+        runFor(63);
+
+        wardens().forEach(Machine::powerOff);
+
+        assertThat(isMember(life)).isTrue();
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(6);
+    }
+
+    @Test
     void wardensThatEachDieAfterOnePulseDoNotPutOffASeal() {
         open(8, 0);
         BoxMachine dead = bystanders().getFirst();
