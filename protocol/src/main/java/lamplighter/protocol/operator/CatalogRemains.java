@@ -52,8 +52,8 @@ final class CatalogRemains {
         return Futures.object(context, CatalogHead.KEY)
                 .thenApply(CatalogRemains::new)
                 .thenCompose(remains -> remains.pages(context)
-                        .thenCompose(pages -> session.pacedPages(
-                                pages, "Reading the catalog", progress, page -> remains.read(context, page)))
+                        .thenCompose(pages -> session.pace()
+                                .eachPage(pages, "Reading the catalog", progress, page -> remains.read(context, page)))
                         .thenApply(_ -> remains));
     }
 

@@ -76,14 +76,15 @@ final class Collector {
 
     private CompletableFuture<Void> survey() {
         highest = session.rosters().roster().floor();
-        return session.paced(
-                range(0, session.rosters().roster().slots()),
-                "Reading slots",
-                progress,
-                slot -> slots.read(slot).thenAccept(stored -> {
-                    highest = Math.max(highest, stored.binding().generation());
-                    noteState(stored.binding());
-                }));
+        return session.pace()
+                .each(
+                        range(0, session.rosters().roster().slots()),
+                        "Reading slots",
+                        progress,
+                        slot -> slots.read(slot).thenAccept(stored -> {
+                            highest = Math.max(highest, stored.binding().generation());
+                            noteState(stored.binding());
+                        }));
     }
 
     /**
@@ -108,7 +109,8 @@ final class Collector {
         return session.roster()
                 .thenCompose(roster -> {
                     List<Integer> unopened = range(roster.slots(), plan.slots());
-                    return session.paced(unopened, "Creating slots", progress, slots::create)
+                    return session.pace()
+                            .each(unopened, "Creating slots", progress, slots::create)
                             .thenCompose(_ -> handOver(unopened, plan))
                             .thenCompose(_ -> handOverFrom(0, Math.min(roster.slots(), plan.slots()), plan));
                 })
@@ -134,7 +136,8 @@ final class Collector {
     /** Completes with whether any of them had an owner to disturb. */
     private CompletableFuture<Boolean> handOver(List<Integer> some, Horizon plan) {
         return slots.order(some, new Binding.Order(plan.generation(), plan.version(), new TreeMap<>()))
-                .thenCompose(owned -> session.paced(
+                .thenCompose(owned -> session.pace()
+                        .each(
                                 some,
                                 "",
                                 Progress.NONE,

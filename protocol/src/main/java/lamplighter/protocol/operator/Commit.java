@@ -34,11 +34,13 @@ record Commit(Session session, Progress progress) {
     }
 
     CompletableFuture<Void> writePages(Catalog base, Revision revision) {
-        return session.pacedPages(
-                revision.folded(),
-                "Writing the catalog",
-                progress,
-                page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base))));
+        return session.pace()
+                .eachPage(
+                        revision.folded(),
+                        "Writing the catalog",
+                        progress,
+                        page -> Futures.write(
+                                session.context(), new Write(page.key(), null, revision.body(page, base))));
     }
 
     CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {

@@ -54,7 +54,8 @@ final class PageSweeper {
                     return Fanout.each(
                             unused,
                             CatalogReader.PAGES_AT_ONCE,
-                            page -> Futures.sleep(session.context(), writer.takeTurn())
+                            page -> Futures.sleep(
+                                            session.context(), writer.pace().takeTurn())
                                     .thenCompose(_ -> Futures.delete(session.context(), page.key())));
                 }));
     }

@@ -128,14 +128,14 @@ public final class Recovery {
                 .thenCompose(_ -> waitOutLeases())
                 .thenCompose(_ -> bar(beat -> beat.admitted() > 0 && !(wasBarred(beat) && beat.verdict() != null)))
                 .thenCompose(any -> any ? waitOutLeases() : Futures.done())
-                .thenCompose(_ -> session.paced(barred.keySet(), "Sealing beats", progress, this::seal));
+                .thenCompose(_ -> session.pace().each(barred.keySet(), "Sealing beats", progress, this::seal));
     }
 
     /** Completes with whether there was any such beat. */
     private CompletableFuture<Boolean> bar(Predicate<Beat> which) {
         var found = new TreeMap<String, String>();
         return Futures.list(context, Beat.PREFIX)
-                .thenCompose(listing -> session.paced(listing.entries(), "Barring beats", progress, entry -> {
+                .thenCompose(listing -> session.pace().each(listing.entries(), "Barring beats", progress, entry -> {
                     String box = entry.key().substring(Beat.PREFIX.length());
                     return new Beats(session)
                             .amend(

@@ -58,10 +58,15 @@ final class Salvage {
                     floor = Math.max(
                             Math.max(highest, remains.version()) + 1,
                             listing.now().epochMillis());
-                    return session.pacedEagerly(
+                    return session.pace()
+                            .eachEagerly(
                                     IntStream.range(0, slots).boxed().toList(), "Checking slots", progress, this::check)
-                            .thenCompose(_ -> session.paced(
-                                    broken.keySet(), "Replacing slots", progress, slot -> replace(slot, listing.now())))
+                            .thenCompose(_ -> session.pace()
+                                    .each(
+                                            broken.keySet(),
+                                            "Replacing slots",
+                                            progress,
+                                            slot -> replace(slot, listing.now())))
                             .thenCompose(_ -> rebuildCatalog(
                                     remains,
                                     Math.max(slotsUsed, broken.isEmpty() ? 0 : broken.lastKey() + 1),

@@ -50,7 +50,8 @@ final class Slots {
         String write = session.context().uniqueId();
         StoreTime at = session.rosters().storeNow();
         boolean[] foreseeable = {true};
-        return session.pacedEagerly(
+        return session.pace()
+                .eachEagerly(
                         unopened,
                         "Creating slots",
                         progress,
@@ -164,18 +165,19 @@ final class Slots {
     }
 
     private CompletableFuture<Void> dropSettled(SortedMap<Integer, Binding.Order> waiting, Roster roster) {
-        return session.paced(
-                List.copyOf(waiting.keySet()),
-                "",
-                Progress.NONE,
-                slot -> read(slot).thenAccept(stored -> {
-                    Owner owner = stored.binding().owner();
-                    if (owner == null
-                            || roster.hasLeft(owner)
-                            || isCarriedOut(requireNonNull(waiting.get(slot)), stored.binding())) {
-                        waiting.remove(slot);
-                    }
-                }));
+        return session.pace()
+                .each(
+                        List.copyOf(waiting.keySet()),
+                        "",
+                        Progress.NONE,
+                        slot -> read(slot).thenAccept(stored -> {
+                            Owner owner = stored.binding().owner();
+                            if (owner == null
+                                    || roster.hasLeft(owner)
+                                    || isCarriedOut(requireNonNull(waiting.get(slot)), stored.binding())) {
+                                waiting.remove(slot);
+                            }
+                        }));
     }
 
     /** Leaves an object that exists as it is. Only for a slot that the roster last read has not opened. */
@@ -196,7 +198,8 @@ final class Slots {
     private CompletableFuture<Map<Integer, Binding>> place(SortedMap<Integer, Binding.Order> orders) {
         Map<Integer, Binding> bindings = new TreeMap<>();
         var pending = new TreeSet<Integer>();
-        return session.paced(
+        return session.pace()
+                .each(
                         orders.entrySet(),
                         "Fencing slots",
                         progress,

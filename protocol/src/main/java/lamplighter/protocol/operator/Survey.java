@@ -63,7 +63,8 @@ final class Survey {
         }
         var slots = new Slots(session, Progress.NONE);
         var bindings = new TreeMap<Integer, Optional<Slots.Stored>>();
-        return session.paced(
+        return session.pace()
+                .each(
                         some,
                         "Reading bindings",
                         progress,
@@ -137,13 +138,14 @@ final class Survey {
     }
 
     private CompletableFuture<Void> readBeats(Collection<String> names) {
-        return session.paced(
-                names,
-                "Reading beats",
-                progress,
-                box -> new Beats(session)
-                        .read(box)
-                        .thenAccept(stored -> stored.ifPresent(beat -> beats.put(box, beat))));
+        return session.pace()
+                .each(
+                        names,
+                        "Reading beats",
+                        progress,
+                        box -> new Beats(session)
+                                .read(box)
+                                .thenAccept(stored -> stored.ifPresent(beat -> beats.put(box, beat))));
     }
 
     private Survey compare() {
