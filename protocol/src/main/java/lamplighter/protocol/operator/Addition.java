@@ -160,7 +160,7 @@ final class Addition {
         tombstones.forEach(row -> versions.merge(row.slot(), row.version(), Math::max));
         return Session.once(
                         context,
-                        session -> session.roster().thenCompose(_ -> new Slots(session, progress).fence(versions)))
+                        session -> session.roster().thenCompose(_ -> new Orders(session, progress).fence(versions)))
                 .thenAccept(last -> tombstones.forEach(row -> fenced.put(row, requireNonNull(last.get(row.slot())))));
     }
 }

@@ -53,18 +53,19 @@ record AppDeletion(Context context, CatalogWriter writer, String app) {
         int slot = rows.getFirst().slot();
         long version = rows.stream().mapToLong(Row::version).max().orElseThrow();
         var order = new Binding.Order(0, version, new TreeMap<>(Map.of(app, version)));
-        var slots = new Slots(session, Progress.NONE);
-        return slots.read(slot)
+        var orders = new Orders(session, Progress.NONE);
+        return new Slots(session, Progress.NONE)
+                .read(slot)
                 .thenCompose(stored -> session.catalog(IntStream.of(PageRef.ofName(app)))
                         .thenCompose(catalog -> {
                             if (!Set.copyOf(undeleted(catalog.ofApp(app))).equals(Set.copyOf(rows))) {
                                 return Futures.done(); // The last step tells a rival deletion from a new hostname.
                             }
-                            return slots.tryOrder(stored, order)
+                            return orders.tryPlace(stored, order)
                                     .thenCompose(landed -> landed
-                                            ? slots.touch(List.of(slot))
+                                            ? orders.touch(List.of(slot))
                                                     .thenCompose(
-                                                            _ -> slots.awaitOwners(new TreeMap<>(Map.of(slot, order))))
+                                                            _ -> orders.awaitOwners(new TreeMap<>(Map.of(slot, order))))
                                             : purge(session, rows));
                         }));
     }

@@ -213,8 +213,7 @@ final class CatalogWriter {
                 floors.merge(row.slot(), row.floor(), Math::max);
             }
         }
-        var slots = new Slots(session, progress);
-        return slots.open(count).thenCompose(_ -> slots.raise(floors));
+        return new Slots(session, progress).open(count).thenCompose(_ -> new Orders(session, progress).raise(floors));
     }
 
     /** Waits while another writer's reservation stands. One that outlives its time was left by a writer that died. */

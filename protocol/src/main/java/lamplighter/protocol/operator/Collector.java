@@ -48,6 +48,7 @@ final class Collector {
     private final CatalogWriter writer;
     private final Progress progress;
     private final Slots slots;
+    private final Orders orders;
 
     /** For each slot whose tombstones may go, the sorted hashes of its apps that have state. A collision keeps a row. */
     private final Map<Integer, int[]> appsWithState = new HashMap<>();
@@ -59,6 +60,7 @@ final class Collector {
         this.writer = writer;
         this.progress = progress;
         slots = new Slots(session, Progress.NONE);
+        orders = new Orders(session, Progress.NONE);
     }
 
     CompletableFuture<Collected> run(long least) {
@@ -135,7 +137,7 @@ final class Collector {
 
     /** Completes with whether any of them had an owner to disturb. */
     private CompletableFuture<Boolean> handOver(List<Integer> some, Horizon plan) {
-        return slots.order(some, new Binding.Order(plan.generation(), plan.version(), new TreeMap<>()))
+        return orders.give(some, new Binding.Order(plan.generation(), plan.version(), new TreeMap<>()))
                 .thenCompose(owned -> session.pace()
                         .each(
                                 some,

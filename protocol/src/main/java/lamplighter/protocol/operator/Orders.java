@@ -1,0 +1,180 @@
+package lamplighter.protocol.operator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.Roster;
+
+/** Leaves orders in bindings, and waits for their owners to carry them out. An operator never takes a slot (rule 9). */
+final class Orders {
+    /** Longer than an orphan may take to be rebound. */
+    private static final Duration ORDER_LIMIT = Duration.ofSeconds(90);
+
+    private final Session session;
+    private final Progress progress;
+    private final Slots slots;
+
+    Orders(Session session, Progress progress) {
+        this.session = session;
+        this.progress = progress;
+        slots = new Slots(session, progress);
+    }
+
+    /** Whether the order landed on exactly the version that was read. */
+    CompletableFuture<Boolean> tryPlace(Slots.Stored stored, Binding.Order order) {
+        Binding ordered = stored.binding().ordering(order, session.context().uniqueId());
+        return Futures.write(session.context(), ordered.replacing(stored.tag()))
+                .thenApply(outcome -> outcome instanceof Pursuit.Landed);
+    }
+
+    /** Makes sure that each slot serves, or is about to serve, above that generation. */
+    CompletableFuture<Void> raise(SortedMap<Integer, Long> floors) {
+        var orders = new TreeMap<Integer, Binding.Order>();
+        floors.forEach((slot, floor) -> orders.put(slot, new Binding.Order(floor, 0, new TreeMap<>())));
+        return place(orders).thenApply(_ -> null);
+    }
+
+    /**
+     * Makes each slot refuse requests that were routed by a catalog older than that version, and waits until none can
+     * be served. The result is, for each slot, the last generation that may have served one (rule 10).
+     */
+    CompletableFuture<Map<Integer, Long>> fence(SortedMap<Integer, Long> versions) {
+        var orders = new TreeMap<Integer, Binding.Order>();
+        versions.forEach((slot, version) -> orders.put(slot, new Binding.Order(0, version, new TreeMap<>())));
+        return place(orders).thenCompose(bindings -> {
+            Map<Integer, Long> last = new TreeMap<>();
+            var waiting = new TreeMap<Integer, Binding.Order>();
+            orders.forEach((slot, order) -> {
+                Binding binding = requireNonNull(bindings.get(slot));
+                boolean carriedOut = isCarriedOut(order, binding);
+                last.put(slot, carriedOut ? binding.generation() - 1 : binding.generation());
+                if (!carriedOut) {
+                    waiting.put(slot, order);
+                }
+            });
+            return awaitOwners(waiting).thenApply(_ -> last);
+        });
+    }
+
+    /** Gives these slots one order, and waits as {@link #awaitOwners} does. Completes with whether any had an owner. */
+    CompletableFuture<Boolean> give(List<Integer> numbers, Binding.Order order) {
+        var orders = new TreeMap<Integer, Binding.Order>();
+        numbers.forEach(slot -> orders.put(slot, order));
+        return place(orders).thenCompose(bindings -> {
+            bindings.forEach((slot, binding) -> {
+                if (isCarriedOut(order, binding)) {
+                    orders.remove(slot);
+                }
+            });
+            boolean owned = orders.keySet().stream()
+                    .anyMatch(slot -> requireNonNull(bindings.get(slot)).owner() != null);
+            return awaitOwners(orders).thenApply(_ -> owned);
+        });
+    }
+
+    /** Tells the owners of these slots to read their bindings. One that is not open has none. */
+    CompletableFuture<Void> touch(Collection<Integer> numbers) {
+        return numbers.stream().allMatch(this::isOpen)
+                ? touchOpen(numbers)
+                : session.roster().thenCompose(_ -> touchOpen(numbers));
+    }
+
+    private boolean isOpen(int slot) {
+        return slot < session.rosters().roster().slots();
+    }
+
+    private CompletableFuture<Void> touchOpen(Collection<Integer> numbers) {
+        int[] open = numbers.stream()
+                .filter(this::isOpen)
+                .mapToInt(Integer::intValue)
+                .toArray();
+        return session.amendRoster(_ -> open.length == 0 ? Optional.empty() : Optional.of(Change.touching(open)));
+    }
+
+    /** Waits until each order is carried out, or nobody serves the slot: the next claim then carries it out. */
+    CompletableFuture<Void> awaitOwners(SortedMap<Integer, Binding.Order> orders) {
+        var waiting = new TreeMap<>(orders);
+        return session.await(
+                ORDER_LIMIT,
+                () -> "the owner of slot %d has not answered within %d s; see 'lamplighter boxes', and try again"
+                        .formatted(waiting.firstKey(), ORDER_LIMIT.toSeconds()),
+                () -> waiting.isEmpty()
+                        ? completedFuture(true)
+                        : session.roster()
+                                .thenCompose(roster -> dropSettled(waiting, roster))
+                                .thenApply(_ -> {
+                                    progress.update(
+                                            "Waiting for owners", orders.size() - waiting.size(), orders.size());
+                                    return waiting.isEmpty();
+                                }));
+    }
+
+    private CompletableFuture<Void> dropSettled(SortedMap<Integer, Binding.Order> waiting, Roster roster) {
+        return session.pace()
+                .each(
+                        List.copyOf(waiting.keySet()),
+                        "",
+                        Progress.NONE,
+                        slot -> slots.read(slot).thenAccept(stored -> {
+                            Owner owner = stored.binding().owner();
+                            if (owner == null
+                                    || roster.hasLeft(owner)
+                                    || isCarriedOut(requireNonNull(waiting.get(slot)), stored.binding())) {
+                                waiting.remove(slot);
+                            }
+                        }));
+    }
+
+    /** The result has, for each slot, a binding that holds the order or has carried it out. */
+    private CompletableFuture<Map<Integer, Binding>> place(SortedMap<Integer, Binding.Order> orders) {
+        Map<Integer, Binding> bindings = new TreeMap<>();
+        var pending = new TreeSet<Integer>();
+        return session.pace()
+                .each(
+                        orders.entrySet(),
+                        "Fencing slots",
+                        progress,
+                        order -> place(order.getKey(), order.getValue()).thenAccept(binding -> {
+                            bindings.put(order.getKey(), binding);
+                            if (!isCarriedOut(order.getValue(), binding)) {
+                                pending.add(order.getKey());
+                            }
+                        }))
+                .thenCompose(_ -> touch(pending))
+                .thenApply(_ -> bindings);
+    }
+
+    private CompletableFuture<Binding> place(int slot, Binding.Order order) {
+        return slots.read(slot).thenCompose(stored -> {
+            Binding binding = stored.binding();
+            Binding.Order held = binding.order();
+            if (isCarriedOut(order, binding)
+                    || (held != null && held.floor() >= order.floor() && held.catalog() >= order.catalog())) {
+                return completedFuture(binding);
+            }
+            return tryPlace(stored, order)
+                    .thenCompose(landed -> landed ? completedFuture(binding) : place(slot, order));
+        });
+    }
+
+    private static boolean isCarriedOut(Binding.Order order, Binding binding) {
+        return binding.generation() > order.floor()
+                && binding.catalog() >= order.catalog()
+                && order.purge().entrySet().stream()
+                        .allMatch(app -> binding.purged().getOrDefault(app.getKey(), -1L) >= app.getValue());
+    }
+}
