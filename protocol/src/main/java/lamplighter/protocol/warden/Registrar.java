@@ -5,29 +5,19 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Timings;
-import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.placement.Fitness;
-import lamplighter.protocol.placement.Placement;
 import lamplighter.protocol.roster.Change;
-import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the roster: joins, deaths and the heirs that follow from them, in batches, and a pulse when there are none. */
 final class Registrar {
-    /** A fleet that is starting gets its first slots once joins have paused for this long, or after the second span. */
-    private static final Duration JOINS_SETTLED = Duration.ofMillis(1500);
-
-    private static final Duration LONGEST_SETTLING = Duration.ofSeconds(15);
     private static final Duration LEAST_GAP = Duration.ofMillis(50);
     private static final Duration LONGEST_GAP = Duration.ofMillis(800);
     /** Each epoch sends its heirs to read the roster. The next waits, so that this takes a third of the spare budget. */
@@ -42,10 +32,8 @@ final class Registrar {
     private final RosterFollower follower;
     private final Watch watch;
     private final Census census;
-    private final Bequests bequests;
-    private final Rebalancer rebalancer;
+    private final Succession succession;
     private final Archivist archivist;
-    private final BooleanSupplier edgesExist;
     private final Runnable review;
 
     private boolean writing;
@@ -55,25 +43,18 @@ final class Registrar {
     private Roster known;
     private LocalTick epochSince;
     private LocalTick placedAt = LocalTick.LONG_AGO;
-    private LocalTick lastJoin;
-    private @Nullable LocalTick settlingSince;
-    private int admissions;
 
     Registrar(Scope scope, RosterFollower follower, Watch watch, BooleanSupplier edgesExist, Runnable review) {
         this.context = scope.context();
         this.scope = scope;
         this.follower = follower;
         this.watch = watch;
-        this.edgesExist = edgesExist;
         this.review = review;
         census = new Census(context, watch);
         known = follower.roster();
-        bequests = new Bequests(context, watch);
-        rebalancer = new Rebalancer(context, watch);
+        succession = new Succession(context, watch, known, edgesExist);
         archivist = new Archivist(context);
         epochSince = context.now();
-        admissions = follower.roster().admissions();
-        lastJoin = context.now();
     }
 
     /** Whether this warden acts at once: it ranks first, or the last write of the roster was its own. */
@@ -97,7 +78,7 @@ final class Registrar {
                 && (leading || context.elapsed(epochSince, Duration.ofSeconds(rank)));
         if (change.size() > 0 || placementDue) {
             placedAt = context.now();
-            change = change.withHeirs(heirs(roster, change, leading));
+            change = change.withHeirs(succession.heirs(roster, change, leading));
         }
         RosterHead head = requireNonNull(follower.head());
         if (change.size() > 0) {
@@ -114,8 +95,7 @@ final class Registrar {
         if (roster.epoch() != known.epoch()) {
             List<Roster.Move> moves = roster.movesSince(known);
             known = roster;
-            bequests.follow(roster, moves);
-            rebalancer.follow(roster, moves);
+            succession.follow(roster, moves);
             int readers = Math.min(moves.size(), roster.members().size());
             batchEnds = context.now()
                     .plus(Spans.min(
@@ -125,36 +105,7 @@ final class Registrar {
                                     / roster.timings().spareRate())));
             epochSince = context.now();
             placedAt = LocalTick.LONG_AGO;
-            lastJoin = roster.admissions() == admissions ? lastJoin : context.now();
-            admissions = roster.admissions();
         }
-    }
-
-    private int[] heirs(Roster roster, Change members, boolean leading) {
-        Roster next = members.size() == 0 ? roster : roster.next(members);
-        if (isSettling(next)) {
-            return new int[0];
-        }
-        Timings timings = next.timings();
-        // The first heirs are named from the whole fleet. Boxes that have just come through the throttle beat slowly.
-        Predicate<Member> overdue = member -> !next.isUnplaced() && watch.isOverdue(member, timings);
-        Fitness fitness = Fitness.of(next, overdue, edgesExist.getAsBoolean());
-        int[] heirs = Placement.heirs(next, fitness, bequests.stranded(next, overdue));
-        rebalancer.note(members);
-        return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
-    }
-
-    /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */
-    private boolean isSettling(Roster next) {
-        if (next.slots() == 0 || !next.isUnplaced()) {
-            return false;
-        }
-        settlingSince = settlingSince == null ? context.now() : settlingSince;
-        boolean joining = next.admissions() != admissions
-                || watch.sightings().stream()
-                        .anyMatch(sighting -> sighting.signal == Beat.JOINING && watch.member(sighting.box) == null)
-                || !context.elapsed(lastJoin, JOINS_SETTLED);
-        return joining && !context.elapsed(settlingSince, LONGEST_SETTLING);
     }
 
     private void write(RosterHead next, Change change, Roster before) {
