@@ -1,17 +1,6 @@
 package lamplighter.protocol;
 
-import java.time.Duration;
 import java.util.function.Consumer;
-import lamplighter.protocol.bucket.Bucket;
-import lamplighter.protocol.bucket.DeleteResult;
-import lamplighter.protocol.bucket.ETag;
-import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.bucket.ListResult;
-import lamplighter.protocol.bucket.PutResult;
-import lamplighter.protocol.bucket.Write;
-import lamplighter.protocol.time.LocalTick;
-import lamplighter.protocol.time.Scheduler;
-import org.jspecify.annotations.Nullable;
 
 /** A part of a node that can end as a whole: once it is closed, none of its timers or replies is delivered. */
 public final class Scope {
@@ -19,13 +8,8 @@ public final class Scope {
     private boolean closed;
 
     public Scope(Context outer) {
-        context = new Context(
-                new ScopedScheduler(outer.scheduler()),
-                new ScopedBucket(outer.bucket()),
-                outer.random(),
-                outer.events(),
-                outer.climate(),
-                outer.decoder());
+        var scoped = new WhileOpen(outer);
+        context = new Context(scoped, scoped, outer.random(), outer.events(), outer.climate(), outer.decoder());
     }
 
     public Context context() {
@@ -53,54 +37,19 @@ public final class Scope {
         };
     }
 
-    private final class ScopedScheduler implements Scheduler {
-        private final Scheduler outer;
-
-        ScopedScheduler(Scheduler outer) {
-            this.outer = outer;
+    private final class WhileOpen extends Interception {
+        WhileOpen(Context outer) {
+            super(outer);
         }
 
         @Override
-        public LocalTick now() {
-            return outer.now();
+        protected Runnable wrapTask(Runnable task) {
+            return whileOpen(task);
         }
 
         @Override
-        public Timer after(Duration delay, Runnable task) {
-            return outer.after(delay, whileOpen(task));
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            outer.execute(whileOpen(task));
-        }
-    }
-
-    private final class ScopedBucket implements Bucket {
-        private final Bucket outer;
-
-        ScopedBucket(Bucket outer) {
-            this.outer = outer;
-        }
-
-        @Override
-        public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-            outer.get(key, known, whileOpen(reply));
-        }
-
-        @Override
-        public void put(Write write, Consumer<PutResult> reply) {
-            outer.put(write, whileOpen(reply));
-        }
-
-        @Override
-        public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
-            outer.list(prefix, continuation, whileOpen(reply));
-        }
-
-        @Override
-        public void delete(String key, Consumer<DeleteResult> reply) {
-            outer.delete(key, whileOpen(reply));
+        protected <R> Consumer<R> wrapReply(Consumer<R> reply) {
+            return whileOpen(reply);
         }
     }
 }

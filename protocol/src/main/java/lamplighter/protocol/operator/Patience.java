@@ -6,16 +6,9 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.bucket.Bucket;
-import lamplighter.protocol.bucket.DeleteResult;
-import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.Interception;
 import lamplighter.protocol.bucket.Failure;
-import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.bucket.ListResult;
-import lamplighter.protocol.bucket.PutResult;
-import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.time.LocalTick;
-import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * context they fall silent once the work is over, or once the bucket has stayed away or rejected it. A write that was
  * given up on may still land, but only on the version that it read.
  */
-final class Patience implements Bucket, Scheduler {
+final class Patience extends Interception {
     /** A bucket that has never answered is more likely misspelt than down. */
     private static final Duration FOR_FIRST_ANSWER = Duration.ofSeconds(8);
 
@@ -42,6 +35,7 @@ final class Patience implements Bucket, Scheduler {
 
     /** {@code gaveUp} also gets whatever a task throws, so that an operator's bug cannot end an edge. */
     Patience(Context outer, Consumer<RuntimeException> gaveUp) {
+        super(outer);
         this.outer = outer;
         this.gaveUp = gaveUp;
     }
@@ -64,41 +58,12 @@ final class Patience implements Bucket, Scheduler {
     }
 
     @Override
-    public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        outer.bucket().get(key, known, watched(reply));
+    protected Runnable wrapTask(Runnable task) {
+        return () -> run(task);
     }
 
     @Override
-    public void put(Write write, Consumer<PutResult> reply) {
-        outer.bucket().put(write, watched(reply));
-    }
-
-    @Override
-    public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
-        outer.bucket().list(prefix, continuation, watched(reply));
-    }
-
-    @Override
-    public void delete(String key, Consumer<DeleteResult> reply) {
-        outer.bucket().delete(key, watched(reply));
-    }
-
-    @Override
-    public LocalTick now() {
-        return outer.now();
-    }
-
-    @Override
-    public Timer after(Duration delay, Runnable task) {
-        return outer.after(delay, () -> run(task));
-    }
-
-    @Override
-    public void execute(Runnable task) {
-        outer.scheduler().execute(() -> run(task));
-    }
-
-    private <R> Consumer<R> watched(Consumer<R> reply) {
+    protected <R> Consumer<R> wrapReply(Consumer<R> reply) {
         LocalTick sent = now();
         return result -> run(() -> {
             if (result instanceof Failure failure) {
