@@ -48,6 +48,7 @@ public final class BoxCommand implements Callable<Integer> {
         Optional<RunnerSettings> runner = options.check();
         options.log.install(options.skew.clock());
         CompletableFuture<Void> stop = Signals.stopRequested();
+        HeapKeeper.start();
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);
         runner.ifPresent(_ -> Secrets.hide()); // Only now that the guard has inherited them.
