@@ -178,11 +178,12 @@ class EdgeIT {
         Daemon idle = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
         Daemon busy = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
         try {
-            swell(idle);
             swell(busy);
+            double halfThePeak = swell(idle) / 2;
             await().atMost(Duration.ofMinutes(3)).until(() -> {
                 browse(busy);
-                return metric(idle, COMMITTED_HEAP) <= 96 << 20;
+                double committed = metric(idle, COMMITTED_HEAP);
+                return committed <= 96 << 20 && committed < halfThePeak;
             });
             await().atMost(Duration.ofMinutes(3)).until(() -> {
                 browse(busy);
@@ -194,7 +195,8 @@ class EdgeIT {
         }
     }
 
-    private void swell(Daemon edge) throws Exception {
+    /** Returns the heap that it took. */
+    private double swell(Daemon edge) throws Exception {
         edge.awaitListening();
         await().atMost(Cluster.PATIENCE).until(() -> edge.log().contains("listens on"));
         String head = "POST / HTTP/1.1\r\nHost: shop.example\r\nCookie: " + "c".repeat(30_000) + "\r\n";
@@ -204,10 +206,12 @@ class EdgeIT {
             clients.add(offer(edge.listen(), request));
         }
         await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 2000);
-        assertThat(metric(edge, COMMITTED_HEAP)).isGreaterThan(120e6);
+        double peak = metric(edge, COMMITTED_HEAP);
+        assertThat(peak).isGreaterThan(120e6);
         for (SocketChannel client : clients) {
             client.close();
         }
+        return peak;
     }
 
     private void browse(Daemon edge) throws Exception {
@@ -263,7 +267,7 @@ class EdgeIT {
     private Daemon edge(String endpoint, String javaOptions) {
         String listen = Launcher.freeAddress();
         String admin = Launcher.freeAddress();
-        Path log = dir.resolve("edge.log");
+        Path log = dir.resolve("edge-" + URI.create("http://" + listen).getPort() + ".log");
         var launcher = new Launcher(
                 dir,
                 Map.of(

@@ -20,7 +20,7 @@ public final class Ownership {
     public enum Commit {
         /** In the bucket: every later owner starts from it. */
         SAVED,
-        /** The ownership is over, and the commit will never land. */
+        /** The ownership is over or the app is being deleted, and the commit will never land. */
         FENCED,
         /** Not known to be saved. It may still land, but never after a later commit. */
         UNKNOWN

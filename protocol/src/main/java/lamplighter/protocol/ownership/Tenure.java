@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public interface Tenure {
     enum Commit {
         SAVED,
-        /** This tenure is over, and the commit will never land. */
+        /** This tenure is over or the app is being deleted, and the commit will never land. */
         FENCED,
         /** Not known to be saved. It may still land, but never after a later commit. */
         UNKNOWN
