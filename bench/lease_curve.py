@@ -61,12 +61,12 @@ class Lease:
 
 
 PLAIN = [
-    Lease("4 s", 4, 4.28, 5.41, 686, 118),
-    Lease("8 s", 8, 7.86, 8.74, 348, 118),
-    Lease("12 s", 12, 11.34, 12.69, 239, 120),
-    Lease("20 s", 20, 18.56, 20.62, 150, 121),
+    Lease("4 s", 4, 4.22, 5.09, 686, 118),
+    Lease("8 s", 8, 7.76, 8.94, 348, 118),
+    Lease("12 s", 12, 11.30, 12.83, 239, 120),
+    Lease("20 s", 20, 18.51, 20.88, 150, 121),
 ]
-WITNESSED = Lease("witnessed", 20, 4.06, 4.73, 147, 118)
+WITNESSED = Lease("witnessed", 20, 3.78, 4.41, 147, 118)
 
 
 def panel(left: int, title: str, value: Callable[[Lease], float]) -> str:

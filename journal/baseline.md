@@ -26,6 +26,25 @@ In C1 the drill once fell 1.7 s behind its schedule. The single-death p99s overl
 A quiet run of the same layout (782c480) took 467 requests a second and moved nothing. The baseline was not run through
 outages, brown-outs or deploys at this size.
 
+## The same, for release 0.2.0
+
+Both sides were measured by the drill of 7bde72d, whose prober no longer congests itself. Two of the three runs of 7bde72d had a busy host, and in the second
+the drill fell 2.7 s behind.
+
+| | B1 | 7bde72d | B2 | 7bde72d | B3 | 7bde72d |
+|---|---|---|---|---|---|---|
+| 100 silent deaths, dark p99 | 9.19 | 8.69 | 8.93 | 9.09 | 9.05 | 8.94 |
+| longest | 17.1 | 14.2 | 16.0 | 15.9 | 16.3 | 11.7 |
+| A pool of 200, all rebound | 21.7 | 13.4 | 21.3 | 13.4 | 21.6 | 13.6 |
+| Cold start | 81.6 | 20.8 | 81.3 | 23.2 | 81.3 | 23.0 |
+| New edge | 6.2 | 2.4 | 5.9 | 25.4 | 5.3 | 4.0 |
+| Failed requests of 330,000 | 11,728 | 12,979 | 7,779 | 9,360 | 9,767 | 11,790 |
+
+Failed requests were higher in each pair. They probably follow which hot hostnames the seed kills, and three runs cannot tell that from a real cost.
+
+Against 0.1.0, three runs each: witnessed p99 was 4.34 to 4.53 s and is 4.39 to 4.44 s, and a witnessed pool took 10.1 to 10.6 s and takes 9.9 to 10.0 s.
+In `short-outages`, 0.1.0 failed about 14,500 reads a run, and served everything 2.8 to 4.7 s after the longer outages. 2d328b0 failed none, and took 1.6 to 1.8 s.
+
 ## Where a silent death's time goes
 
 On separate machines, at 8499e60, in seconds:

@@ -75,6 +75,11 @@ it went from 270 to 375 and back to 310, and the heap to its first 128 MiB. Comp
 An agent's live heap stayed between 9.5 and 10.3 MB through eight minutes of outages and new edges. Its PSS rises while garbage first fills the
 24 MB heap. With malloc trimmed, a store's private memory stayed between 222 and 257 MiB for six minutes.
 
+**Wardens grew, and short runs did not show it.** At 3,000 boxes a warden went from 162 MB to 964 MB in 34 minutes, with 14 MB live. Its listings
+outlive the 6 MB young generation, and the serial collector expands the old one up to the limit before it collects. A lower limit would starve a lone
+survivor. `HeapKeeper` collects when the heap in use passes twice what was live, plus 16 MB. Three wardens then stayed between 104 and 116 MB during a deploy, in
+which the old build gained 75 MB a minute.
+
 ## What failed
 
 - **The cache was silently unused.** `MaxRAMPercentage=50` on a 128 GB machine turned compressed pointers off, and the
