@@ -164,9 +164,8 @@ public final class Heart implements Soundings {
         long sent = ++sequence;
         Beat beat = body.compose(sent);
         if (beat.admitted() == 0 && context.elapsed(born.orLater(acknowledged.sent()), Timings.LONGEST_LEASE)) {
-            // It may have been sealed and collected unawares. On a store whose If-Match creates a missing key, this
-            // beat
-            // would land and look like a newcomer's. It holds nothing, so starting anew costs nothing.
+            // It may have been sealed and collected unawares. On a store whose If-Match creates a missing key,
+            // this beat would land and look like a newcomer's. It holds nothing, so starting anew costs nothing.
             body.stopped("it was silent for a whole lease while joining");
             return;
         }
