@@ -25,6 +25,7 @@ public final class Checkers {
                 new SealsAreFinal(run, ledger),
                 deaths,
                 orphans,
+                new OutagesMoveNothing(run, ledger),
                 new NothingElseBreaks(run, ledger));
     }
 

@@ -26,6 +26,7 @@ public final class Run {
     private final List<Fault> faults = new ArrayList<>();
     private final Map<String, List<Fault>> faultsByNode;
     private final Outages outages;
+    private long firstCatalogChange = Time.NEVER;
 
     private Run(List<Note> notes, List<OutsideFault> outside, RecordDir dir) {
         setup = only(notes, Note.Setup.class, dir);
@@ -48,6 +49,7 @@ public final class Run {
         slots.forEach((hostname, slot) ->
                 hostnames.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(hostname));
         for (Note.Catalog change : all(notes, Note.Catalog.class)) {
+            firstCatalogChange = Math.min(firstCatalogChange, change.from());
             change.added().forEach(hostname -> addedAt.put(hostname, change.to()));
             change.removed().forEach(hostname -> removedAt.put(hostname, change.from()));
         }
@@ -123,6 +125,11 @@ public final class Run {
 
     public Outages outages() {
         return outages;
+    }
+
+    /** When the first command that added or removed hostnames began, or {@code Time.NEVER}. */
+    public long firstCatalogChange() {
+        return firstCatalogChange;
     }
 
     public @Nullable Integer slotOf(String hostname) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import lamplighter.drill.history.Distribution;
 import lamplighter.drill.history.Fault;
 import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.Outages;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Span;
 import lamplighter.drill.history.Tenure;
@@ -24,9 +25,6 @@ import lamplighter.drill.record.Time;
  * for over a second. Shorter waits that begin later are counted apart: a busy machine makes them at any time.
  */
 final class OutageFigures implements Figures {
-    /** What happens within this of an outage's end is put down to it, unless another fault comes first. */
-    private static final long AFTERMATH = 30 * Time.SECOND;
-
     private static final long RELAPSE = Time.SECOND;
 
     private final Run run;
@@ -98,7 +96,7 @@ final class OutageFigures implements Figures {
             long until = run.faults().stream()
                     .mapToLong(Fault::at)
                     .filter(at -> at > away.to())
-                    .reduce(Math.min(run.end(), away.to() + AFTERMATH), Math::min);
+                    .reduce(Math.min(run.end(), away.to() + Outages.AFTERMATH), Math::min);
             if (away.to() < run.end()) {
                 outages.add(new Outage(away, new Span(away.from(), until)));
             }

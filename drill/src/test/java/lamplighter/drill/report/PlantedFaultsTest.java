@@ -4,6 +4,7 @@ import static lamplighter.drill.report.Story.END;
 import static lamplighter.drill.report.Story.SHOP;
 import static lamplighter.drill.report.Story.at;
 import static lamplighter.drill.report.Story.ofFailover;
+import static lamplighter.drill.report.Story.ofOutage;
 import static lamplighter.drill.report.Story.ofQuiet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -186,10 +187,12 @@ class PlantedFaultsTest {
     @Test
     void anOutageMovesTheDeadlinesAndNoFurther() throws IOException {
         assertThat(brokenBy(sealedAt(75, "box/c")
+                        .fault(10.5, Action.POWER_OFF, "a")
                         .fault(12, Action.STORE_RESTART, "store")
                         .until(60)))
                 .isEmpty();
         assertThat(brokenBy(sealedAt(76, "box/c")
+                        .fault(10.5, Action.POWER_OFF, "a")
                         .fault(12, Action.STORE_RESTART, "store")
                         .until(60)))
                 .containsExactly("deaths_known_in_45s");
@@ -210,10 +213,100 @@ class PlantedFaultsTest {
     }
 
     @Test
+    void aHealthyBoxIsSealedInAnOutageOrABrownOut() throws IOException {
+        for (Story story : List.of(
+                sealedAt(23, "box/c").fault(11, Action.STORE_RESTART, "store").until(22),
+                sealedAt(23, "guard/a").fault(11, Action.STORE_RESTART, "store").until(22),
+                sealedAt(23, "box/c").fault(5, Action.STORE_THROTTLE, "store").until(65),
+                sealedAt(23, "box/c").faultOnAll(11, 22, Action.CUT_BUCKET),
+                sealedAt(23, "box/c").faultOnAll(5, 65, Action.SLOW_BUCKET))) {
+            assertThat(story.judge(dir).promisesKept()).isFalse();
+            assertThat(brokenBy(story)).containsExactly("outages_move_nothing");
+        }
+    }
+
+    @Test
+    void onlyAFaultOfItsOwnAtTheTimeExcusesASealInAnOutage() throws IOException {
+        assertThat(brokenBy(sealedInOutage().fault(15, Action.POWER_OFF, "a"))).isEmpty();
+        assertThat(brokenBy(sealedInOutage().fault(11, Action.CUT_BUCKET, "a").until(40)))
+                .isEmpty();
+        assertThat(brokenBy(sealedInOutage().fault(0.5, Action.PAUSE, "a").until(1.5)))
+                .containsExactly("outages_move_nothing");
+        assertThat(brokenBy(sealedInOutage().fault(30, Action.POWER_OFF, "a"))).containsExactly("outages_move_nothing");
+        assertThat(brokenBy(sealedInOutage().fault(9, Action.CUT_EDGES, "c").until(30)))
+                .containsExactly("outages_move_nothing");
+    }
+
+    @Test
+    void theLossOfAnEdgeExcusesOnlyTheSealOfAWitnessedBox() throws IOException {
+        assertThat(brokenBy(sealedInOutage().witnessed("a").fault(12, Action.KILL, "edge")))
+                .isEmpty();
+        assertThat(brokenBy(sealedInOutage().witnessed("a"))).containsExactly("outages_move_nothing");
+        assertThat(brokenBy(sealedInOutage().fault(12, Action.KILL, "edge"))).containsExactly("outages_move_nothing");
+    }
+
+    @Test
+    void aBoxThatIsCutOffInABrownOutOrSlowAloneMayBeSealed() throws IOException {
+        assertThat(brokenBy(sealedAt(23, "box/c")
+                        .faultOnAll(5, 65, Action.SLOW_BUCKET)
+                        .fault(11, Action.CUT_BUCKET, "a")
+                        .until(30)))
+                .isEmpty();
+        assertThat(brokenBy(
+                        sealedAt(23, "box/c").fault(5, Action.SLOW_BUCKET, "a").until(65)))
+                .isEmpty();
+    }
+
+    @Test
+    void aSlotIsHandedOverAfterAnOutage() throws IOException {
+        assertThat(brokenBy(handedOverAt(25))).containsExactly("outages_move_nothing");
+        assertThat(brokenBy(handedOverAt(25).fault(26, Action.JOIN, "d").until(27)))
+                .containsExactly("outages_move_nothing");
+        assertThat(brokenBy(handedOverAt(53))).isEmpty();
+        assertThat(brokenBy(ofOutage().release(25, "a", 1).claim(26, "a", 2))).isEmpty();
+    }
+
+    @Test
+    void aHandoverThatMayBeADrainOrRebalancingIsNotPutDownToTheOutage() throws IOException {
+        assertThat(brokenBy(handedOverAt(25).fault(15, Action.DRAIN, "a"))).isEmpty();
+        assertThat(brokenBy(handedOverAt(25).fault(1, Action.JOIN, "d").until(2)))
+                .isEmpty();
+        assertThat(brokenBy(handedOverAt(25).fault(1, Action.RESTART, "b").until(2)))
+                .isEmpty();
+        assertThat(brokenBy(handedOverAt(25).note(new Note.Catalog(at(8), at(24), List.of("new.test"), List.of()))))
+                .isEmpty();
+        assertThat(brokenBy(ofOutage()
+                        .release(8, "a", 1)
+                        .claim(9, "b", 2)
+                        .release(25, "b", 2)
+                        .claim(26, "c", 3)))
+                .isEmpty();
+    }
+
+    @Test
+    void anOutageThatMovesNothingCountsTheBoxesThatKeptTheirSlots() throws IOException {
+        assertThat(brokenBy(ofOutage())).isEmpty();
+        assertThat(ofOutage()
+                        .judge(dir)
+                        .json()
+                        .at("/checks/outages_move_nothing/checked")
+                        .asLong())
+                .isEqualTo(1);
+    }
+
+    @Test
     void aNodeExitsUnaskedOrTheLogCannotBeRead() throws IOException {
         assertThat(brokenBy(ofQuiet().note(new Note.Trouble(at(3), "box a exited 1 unasked"))))
                 .containsExactly("nothing_else_breaks");
         assertThat(brokenBy(ofQuiet().claim(3, "a", 1).with("body", ""))).containsExactly("nothing_else_breaks");
+    }
+
+    private static Story sealedInOutage() {
+        return sealedAt(23, "box/c").fault(11, Action.STORE_RESTART, "store").until(22);
+    }
+
+    private static Story handedOverAt(double second) {
+        return ofOutage().release(second, "a", 1).claim(second + 0.5, "b", 2);
     }
 
     private static Story orphaned() {

@@ -130,6 +130,20 @@ final class Story {
         return this;
     }
 
+    /** Makes the box's beats so far name a witness. */
+    Story witnessed(String box) {
+        audit.stream()
+                .filter(line -> line.path("key").asText().equals("beats/" + box))
+                .forEach(line -> line.put("body", line.path("body").asText().replace("}", ", \"witness\": {}}")));
+        return this;
+    }
+
+    /** The same fault on each of the three boxes. */
+    Story faultOnAll(double from, double to, Action action) {
+        List.of("a", "b", "c").forEach(box -> fault(from, action, box).until(to));
+        return this;
+    }
+
     Story rosterDrops(double second) {
         write(second, "roster", "box/c").put("body", """
                 {"steps": [{"change": {"left": [{"box": "a", "incarnation": "1"}]}}]}""");
