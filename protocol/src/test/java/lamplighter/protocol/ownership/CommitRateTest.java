@@ -1,0 +1,68 @@
+package lamplighter.protocol.ownership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lamplighter.protocol.Desk;
+import lamplighter.protocol.Json;
+import org.junit.jupiter.api.Test;
+
+/** An app's state is written at most ten times a second, however often it commits and whoever shares its slot. */
+class CommitRateTest {
+    private static final int SECONDS = 20;
+
+    private final Desk desk = new Desk(1, 1);
+    private final List<Tenure.Commit> outcomes = new ArrayList<>();
+    private final Map<String, Set<String>> statesStored = new HashMap<>();
+
+    /** Each app commits a new state every millisecond, which is less than any write takes. */
+    private void commitFlatOut(String... apps) {
+        for (String app : apps) {
+            desk.add(app + ".example", app);
+        }
+        desk.startBoxes("a");
+        Tenure tenure = desk.serving(apps[0] + ".example");
+        desk.bench.takeCalls();
+        for (int millis = 1; millis <= SECONDS * 1000; millis++) {
+            for (String app : apps) {
+                tenure.commit(app, Integer.toString(millis).getBytes(UTF_8), outcomes::add);
+            }
+            desk.bench.runFor(Duration.ofMillis(1));
+            Json.decode(desk.bench.body(Binding.key(0)), Binding.class)
+                    .orElseThrow()
+                    .states()
+                    .forEach((app, state) -> statesStored
+                            .computeIfAbsent(app, _ -> new HashSet<>())
+                            .add(new String(state, UTF_8)));
+        }
+    }
+
+    @Test
+    void anAppThatCommitsFlatOutCostsTenWritesASecondAndLosesNothing() {
+        commitFlatOut("shop");
+
+        long writes = desk.bench.takeCalls().stream()
+                .filter(call -> call.kind().equals("put") && call.key().equals(Binding.key(0)))
+                .count();
+        assertThat(writes).isBetween(9L * SECONDS, 10L * SECONDS);
+        desk.bench.runFor(Duration.ofSeconds(1));
+        assertThat(outcomes).hasSize(SECONDS * 1000).containsOnly(Tenure.Commit.SAVED);
+        assertThat(desk.state("shop.example")).isEqualTo(Integer.toString(SECONDS * 1000));
+    }
+
+    @Test
+    void appsThatShareASlotAreEachHeldToTheRate() {
+        commitFlatOut("shop", "blog", "wiki");
+
+        assertThat(statesStored)
+                .containsOnlyKeys("shop", "blog", "wiki")
+                .allSatisfy((_, states) -> assertThat(states).hasSizeBetween(7 * SECONDS, 10 * SECONDS));
+    }
+}
