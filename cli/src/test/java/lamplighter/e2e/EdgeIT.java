@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import lamplighter.e2e.tools.Tools;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,30 @@ class EdgeIT {
                 .filter(line -> line.startsWith(prefix))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
+    }
+
+    @Test
+    void the256thEdgeServesAndTheNextSaysWhyItDoesNot() throws Exception {
+        try (var cluster = Cluster.start(dir);
+                Shelf shelf = cluster.shelf()) {
+            String others = IntStream.range(1, 256)
+                    .mapToObj("{\"name\":\"other-%d\",\"pool\":\"p\",\"key\":\"k\"}"::formatted)
+                    .collect(Collectors.joining(",", "{\"write\":\"w\",\"edges\":[", "]}"));
+            shelf.create("edges", others.getBytes(StandardCharsets.UTF_8));
+            cluster.box("a");
+            Daemon last = cluster.edge("last");
+            cluster.ok("hosts", "add", "shop.example");
+            last.served("shop.example");
+
+            Daemon extra = cluster.edge("extra");
+
+            String reason = "the fleet has 256 edges, which is the limit";
+            await().atMost(Cluster.PATIENCE).until(() -> extra.log().contains(reason));
+            assertThat(extra.admin("/readyz").statusCode()).isEqualTo(503);
+            assertThat(extra.admin("/readyz").body()).contains(reason);
+            assertThat(shelf.text("edges")).contains("other-1\"", "last").doesNotContain("extra");
+            assertThat(last.admin("/readyz").statusCode()).isEqualTo(200);
+        }
     }
 
     @Test

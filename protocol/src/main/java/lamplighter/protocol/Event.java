@@ -45,7 +45,8 @@ public enum Event {
     SLOT_DAMAGED(ERROR),
     WITNESS_WITHDREW(DEBUG),
     WITNESS_DROPPED(INFO),
-    BOX_ABANDONED(INFO);
+    BOX_ABANDONED(INFO),
+    TOO_MANY_EDGES(ERROR);
 
     private final Level level;
 

@@ -65,6 +65,8 @@ class FormatTest {
                         {"at":1800000000000,"change":{"slots":2,"blanks":{"from":1,"write":"w","at":1800000000000}}}"""),
                 new Golden(EdgeDirectory.Listing.class, """
                         {"write":"w","edges":[{"name":"e1","pool":"dc","key":"k"}]}"""),
+                new Golden(EdgeDirectory.Listing.class, """
+                        {"write":"w","edges":[{"name":"e1","pool":"dc","key":"k"}],"seen":{"e1":1800000000000}}"""),
                 new Golden(ToBox.class, """
                         {"type":"Hello","incarnation":"i1","edge":"e1/r","pool":"dc"}"""),
                 new Golden(ToBox.class, """

@@ -2,25 +2,26 @@ package lamplighter.protocol.link;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.bucket.Write;
-import lamplighter.protocol.calls.Amendment;
 import lamplighter.protocol.calls.Reading;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of the edges, as published in the bucket. A box listens to no other. Used on the protocol thread. */
 public final class EdgeDirectory {
     public static final String KEY = "edges";
 
-    private static final int MOST_EDGES = 256;
     private static final int MOST_WAITING = 1024;
     /** Strangers can make a box read the directory this often in the long run, and no more. */
     private static final Duration READ_GAP = Duration.ofSeconds(1);
@@ -29,10 +30,27 @@ public final class EdgeDirectory {
 
     private static final Duration GAP_IN_BURST = Duration.ofMillis(200);
 
-    /** The stored object, oldest edge first. */
-    public record Listing(String write, List<EdgeProfile> edges) {
+    /**
+     * The stored object, oldest edge first.
+     *
+     * @param seen when each name was last known to be running; see {@link Enrolment}
+     */
+    public record Listing(
+            String write,
+            List<EdgeProfile> edges,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            Map<String, StoreTime> seen) {
+        private static final Listing NONE = new Listing("", List.of(), Map.of());
+
         public Listing {
             requireNonNull(edges);
+        }
+
+        static Listing in(GetResult.@Nullable Found found) {
+            return found == null
+                    ? NONE
+                    : Json.decode(found.body(), Listing.class).orElse(NONE);
         }
     }
 
@@ -63,27 +81,8 @@ public final class EdgeDirectory {
         Reading.object(context, KEY, found -> any.accept(!edgesIn(found).isEmpty()));
     }
 
-    /** Publishes the edge's key in place of any other under its name, unless it is there already. */
-    public static void publish(Context context, EdgeProfile edge, Runnable done) {
-        Amendment.start(context, KEY, found -> listing(context, edge, found), _ -> done.run());
-    }
-
-    private static Optional<Write> listing(Context context, EdgeProfile edge, GetResult.@Nullable Found found) {
-        var edges = new ArrayList<>(edgesIn(found));
-        if (edges.contains(edge)) {
-            return Optional.empty();
-        }
-        edges.removeIf(other -> other.name().equals(edge.name()));
-        edges.add(edge);
-        var listing =
-                new Listing(context.uniqueId(), edges.subList(Math.max(0, edges.size() - MOST_EDGES), edges.size()));
-        return Optional.of(new Write(KEY, found == null ? null : found.tag(), Json.encode(listing)));
-    }
-
     private static List<EdgeProfile> edgesIn(GetResult.@Nullable Found found) {
-        return found == null
-                ? List.of()
-                : Json.decode(found.body(), Listing.class).map(Listing::edges).orElse(List.of());
+        return Listing.in(found).edges();
     }
 
     private boolean knows(String key) {

@@ -2,8 +2,9 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.Event;
 import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.link.Enrolment;
 
 /** Boxes accept an edge only once its key is in the bucket. This puts it there, and back if a restore has lost it. */
 final class Announcement {
@@ -14,6 +15,7 @@ final class Announcement {
     private final Runnable firstPublished;
     private boolean begun;
     private volatile boolean published;
+    private volatile boolean refused;
 
     Announcement(Context context, EdgeProfile profile, Runnable firstPublished) {
         this.context = context;
@@ -34,9 +36,17 @@ final class Announcement {
         return published;
     }
 
+    /** Whether the directory had no room at the last try. Any thread may ask. */
+    boolean isRefused() {
+        return refused;
+    }
+
     private void publish() {
-        EdgeDirectory.publish(context, profile, () -> {
-            if (!published) {
+        Enrolment.renew(context, profile, listed -> {
+            refused = !listed;
+            if (refused) {
+                context.report(Event.TOO_MANY_EDGES, Enrolment.FULL);
+            } else if (!published) {
                 published = true;
                 firstPublished.run();
             }

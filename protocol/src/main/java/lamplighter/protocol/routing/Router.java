@@ -175,6 +175,11 @@ public final class Router {
         return damage != null ? damage : catalog.damage();
     }
 
+    /** Whether boxes will not know this edge, because the fleet has too many. Any thread may ask. */
+    public boolean isOneTooMany() {
+        return announcement.isRefused();
+    }
+
     /** Whether the edge has what it needs to route. An outage of the bucket does not undo that. Any thread may ask. */
     public boolean isReady() {
         return announcement.isPublished() && catalog.version() >= 0 && damage() == null;

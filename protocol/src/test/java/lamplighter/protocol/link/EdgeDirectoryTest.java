@@ -34,8 +34,7 @@ class EdgeDirectoryTest {
         List<LocalTick> reads = new ArrayList<>();
         for (String name : List.of("a", "b", "c")) {
             var published = new CompletableFuture<Boolean>();
-            EdgeDirectory.publish(
-                    bench.context(name), new EdgeProfile(name, "p", "key-" + name), () -> published.complete(true));
+            Enrolment.renew(bench.context(name), new EdgeProfile(name, "p", "key-" + name), published::complete);
             bench.await(published);
             assertThat(check("key-" + name)).isTrue();
             reads.addAll(boxReads());

@@ -1,0 +1,130 @@
+package lamplighter.protocol.routing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Bench;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.EdgeProfile;
+import org.junit.jupiter.api.Test;
+
+/** A fleet has up to 256 edges. One more is refused, and costs none of the others its place. */
+class EdgeLimitTest {
+    private static final int LIMIT = 256;
+
+    private record Edge(String key, Bench.Machine machine, Announcement announcement) {}
+
+    private final Bench bench = new Bench(1);
+
+    private Edge start(String name, String key) {
+        Bench.Machine machine = bench.machine(name);
+        var announcement = new Announcement(machine.context(), new EdgeProfile(name, "p", key), () -> {});
+        announcement.begin();
+        bench.runUntil(() -> announcement.isPublished() || announcement.isRefused());
+        return new Edge(key, machine, announcement);
+    }
+
+    private Edge start(String name) {
+        return start(name, "key-" + name);
+    }
+
+    private List<Edge> start(int count) {
+        return IntStream.range(0, count).mapToObj(n -> start("e" + n)).toList();
+    }
+
+    private List<String> listedKeys() {
+        return Json.decode(bench.body(EdgeDirectory.KEY), EdgeDirectory.Listing.class).orElseThrow().edges().stream()
+                .map(EdgeProfile::key)
+                .toList();
+    }
+
+    private void staysListed(List<Edge> edges, Duration span) {
+        List<String> keys = edges.stream().map(Edge::key).sorted().toList();
+        for (int second = 0; second < span.toSeconds(); second += 5) {
+            bench.runFor(ofSeconds(5));
+            assertThat(listedKeys().stream().sorted().toList()).isEqualTo(keys);
+        }
+    }
+
+    @Test
+    void oneEdgeTooManyIsRefusedAtItsFirstReadAndDisplacesNobody() {
+        List<Edge> edges = start(LIMIT);
+        assertThat(edges).allMatch(edge -> edge.announcement().isPublished());
+        bench.takeCalls();
+
+        Announcement extra = start("extra").announcement();
+
+        assertThat(extra.isRefused()).isTrue();
+        assertThat(bench.takeCalls())
+                .filteredOn(call -> call.machine().equals("extra"))
+                .extracting(Bench.Call::kind)
+                .containsExactly("get");
+        staysListed(edges, ofMinutes(15));
+        assertThat(extra.isPublished()).isFalse();
+    }
+
+    @Test
+    void theRefusedEdgeTakesThePlaceOfOneThatStops() {
+        var edges = new ArrayList<>(start(LIMIT));
+        Edge extra = start("extra");
+
+        edges.set(100, extra).machine().kill();
+        bench.runFor(ofMinutes(6));
+
+        assertThat(extra.announcement().isPublished()).isTrue();
+        assertThat(extra.announcement().isRefused()).isFalse();
+        staysListed(edges, ofMinutes(1));
+    }
+
+    @Test
+    void anEdgeOfAFullFleetRestartsUnderItsOwnName() {
+        var edges = new ArrayList<>(start(LIMIT));
+
+        edges.get(7).machine().kill();
+        edges.set(7, start("e7", "new-key"));
+
+        assertThat(edges.get(7).announcement().isPublished()).isTrue();
+        staysListed(edges, ofMinutes(1));
+    }
+
+    @Test
+    void anOldEdgeKeepsItsPlaceWhileOthersComeAndGoUnderNewNames() {
+        Edge old = start("old");
+        for (int n = 0; n < 2 * LIMIT; n++) {
+            Edge passing = start("passing" + n);
+            assertThat(listedKeys()).contains(old.key(), passing.key()).hasSizeLessThanOrEqualTo(LIMIT);
+            passing.machine().kill();
+            bench.runFor(ofSeconds(10));
+        }
+    }
+
+    @Test
+    void aDirectoryThatWasFilledWithoutDatesStillTakesNewcomers() {
+        String full = IntStream.range(0, LIMIT)
+                .mapToObj("{\"name\":\"gone%d\",\"pool\":\"p\",\"key\":\"k\"}"::formatted)
+                .collect(Collectors.joining(",", "{\"write\":\"w\",\"edges\":[", "]}"));
+        bench.store(EdgeDirectory.KEY, full.getBytes(UTF_8));
+
+        start(3);
+
+        assertThat(listedKeys()).hasSize(LIMIT).endsWith("key-e0", "key-e1", "key-e2");
+    }
+
+    @Test
+    void aFewEdgesWriteOnceEach() {
+        start(3);
+        bench.runFor(ofMinutes(9));
+
+        assertThat(bench.takeCalls())
+                .filteredOn(call -> call.kind().equals("put"))
+                .hasSize(3);
+    }
+}
