@@ -110,9 +110,4 @@ public final class Outages {
         }
         return deadline;
     }
-
-    /** Whether this fault was one of those that together cut every box off. */
-    public boolean includes(Fault fault) {
-        return fault.action() == Action.CUT_BUCKET && spans.stream().anyMatch(outage -> outage.from() == fault.at());
-    }
 }

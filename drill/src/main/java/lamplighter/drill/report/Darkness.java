@@ -170,7 +170,7 @@ final class Darkness implements Reader {
         for (Fault fault : run.faults()) {
             if (fault.role() == Role.BOX
                     && fault.probeOneIn() > 0
-                    && !run.outages().includes(fault)) {
+                    && !run.outages().isOfWholeBucket(fault)) {
                 add(new Victim(
                         fault,
                         byBox.getOrDefault(fault.node(), List.of()).stream()

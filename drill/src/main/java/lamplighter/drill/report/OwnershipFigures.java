@@ -89,7 +89,7 @@ final class OwnershipFigures implements Figures {
     private boolean isVictim(Incarnation incarnation, long by) {
         return run.faultsOn(incarnation.box()).stream()
                 .anyMatch(fault -> (fault.action().darkens() || fault.action() == Action.DRAIN)
-                        && !run.outages().includes(fault)
+                        && !run.outages().isOfWholeBucket(fault)
                         && fault.at() >= incarnation.firstBeatAt()
                         && fault.at() <= by);
     }
@@ -102,7 +102,7 @@ final class OwnershipFigures implements Figures {
         List<Incarnation> healthy = sealed.stream()
                 .filter(box -> run.faultsOn(box.box()).stream()
                         .noneMatch(fault -> (fault.action().darkens() || fault.action() == Action.DRAIN)
-                                && !run.outages().includes(fault)
+                                && !run.outages().isOfWholeBucket(fault)
                                 && fault.span()
                                         .overlaps(
                                                 box.lastBeatAt()
