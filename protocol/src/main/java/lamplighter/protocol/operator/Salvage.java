@@ -31,7 +31,7 @@ final class Salvage {
     private final Context context;
     private final Progress progress;
 
-    /** The slots that cannot be read, each with the tag of what is there instead. */
+    /** The slots that cannot be read or are left over, each with the tag of what is there instead. */
     private final SortedMap<Integer, Optional<ETag>> broken = new TreeMap<>();
 
     private final SortedMap<String, Integer> slotsOfAppsWithState = new TreeMap<>();
@@ -87,6 +87,7 @@ final class Salvage {
     private CompletableFuture<Void> check(int slot) {
         return Futures.object(context, Binding.key(slot))
                 .thenAccept(found -> found.flatMap(object -> Binding.decode(slot, object.body()))
+                        .filter(binding -> !binding.isLeftOver(session.rosters().roster()))
                         .ifPresentOrElse(
                                 binding -> {
                                     floor = Math.max(floor, Math.max(binding.generation(), binding.catalog()));
@@ -103,7 +104,7 @@ final class Salvage {
     }
 
     /** It starts at the floor, because a store may refuse a generation below the one that the corrupt object had. */
-    private CompletableFuture<Pursuit.Outcome> replace(int slot, StoreTime now) {
+    private CompletableFuture<Void> replace(int slot, StoreTime now) {
         var binding = new Binding(
                 slot,
                 floor,
@@ -117,7 +118,10 @@ final class Salvage {
                 new TreeMap<>(),
                 new TreeMap<>());
         return Futures.write(
-                context, binding.replacing(requireNonNull(broken.get(slot)).orElse(null)));
+                        context,
+                        binding.replacing(requireNonNull(broken.get(slot)).orElse(null)))
+                // A late commit may have made the object again, and its apps then need their tombstones.
+                .thenCompose(outcome -> outcome instanceof Pursuit.Landed ? Futures.done() : check(slot));
     }
 
     private CompletableFuture<Repair> rebuildCatalog(CatalogRemains remains, int slots, StoreTime now) {

@@ -1,10 +1,13 @@
 package lamplighter.protocol.operator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.calls.Pursuit;
@@ -12,6 +15,7 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Blanks;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, opens and reads the slots' objects for an operator. */
 final class Slots {
@@ -63,7 +67,7 @@ final class Slots {
         return Binding.key(slot) + " is missing or corrupt";
     }
 
-    /** Leaves an object that exists as it is. Only for a slot that the roster last read has not opened. */
+    /** Keeps an object that exists, but clears one that is left over. Only for a slot that the roster last read has not opened. */
     CompletableFuture<Boolean> create(int slot) {
         return create(Binding.blank(
                 slot, session.context().uniqueId(), session.rosters().storeNow()));
@@ -72,8 +76,29 @@ final class Slots {
     /** Whether the object is now that one, under the usual tag for its body. */
     private CompletableFuture<Boolean> create(Binding blank) {
         Write write = blank.replacing(null);
-        return Futures.write(session.context(), write)
-                .thenApply(outcome ->
-                        outcome instanceof Pursuit.Landed landed && landed.tag().equals(ETag.usualFor(write.body())));
+        return Futures.write(session.context(), write).thenCompose(outcome -> switch (outcome) {
+            case Pursuit.Landed landed -> completedFuture(landed.tag().equals(ETag.usualFor(write.body())));
+            case Pursuit.Lost lost ->
+                clearIfLeftOver(blank.slot(), lost.current()).thenApply(_ -> false);
+        });
+    }
+
+    /** This destroys state, so it goes by a roster that was read after the object. */
+    private CompletableFuture<Void> clearIfLeftOver(int slot, GetResult.@Nullable Found found) {
+        Binding binding =
+                found == null ? null : Binding.decode(slot, found.body()).orElse(null);
+        if (found == null
+                || binding == null
+                || !binding.isLeftOver(session.rosters().roster())) {
+            return Futures.done();
+        }
+        Write write = binding.cleared(session.context().uniqueId(), found.now()).replacing(found.tag());
+        return session.roster()
+                .thenCompose(roster -> binding.isLeftOver(roster)
+                        ? Futures.write(session.context(), write)
+                                .thenCompose(outcome -> outcome instanceof Pursuit.Lost lost
+                                        ? clearIfLeftOver(slot, lost.current())
+                                        : Futures.done())
+                        : Futures.done());
     }
 }

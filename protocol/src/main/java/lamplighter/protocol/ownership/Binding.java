@@ -11,6 +11,7 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,30 @@ public record Binding(
         }
         return new Binding(
                 slot, generation, sequence + 1, newWrite, owner, catalog, merged, cause, since, states, purged);
+    }
+
+    /**
+     * Whether it was written for a cluster that the bucket has lost. A recovery opens the slots that it finds in use, and
+     * later claims are above its floor. But where {@code If-Match} creates a missing key, a late write can bring one back.
+     */
+    public boolean isLeftOver(Roster roster) {
+        return slot >= roster.slots() && generation <= roster.floor() && (owner != null || !states.isEmpty());
+    }
+
+    /** Without its owner and its state. */
+    public Binding cleared(String newWrite, StoreTime now) {
+        return new Binding(
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                null,
+                catalog,
+                order,
+                "first placed",
+                now,
+                new TreeMap<>(),
+                purged);
     }
 
     /** Raises the generation, and carries out the order. */

@@ -177,11 +177,12 @@ public final class Holding implements Tenure {
             switch (outcome) {
                 case Pursuit.Landed landed -> {
                     estate.reads().wrote(next);
-                    binding = next;
-                    tag = landed.tag();
-                    calling = false;
-                    commits.saved();
-                    proceed();
+                    if (estate.follower().mayHaveMissedRecovery(landed.now())) {
+                        // Where If-Match creates a missing key, it may have landed in a slot that no longer exists.
+                        estate.follower().refresh(() -> saved(next, landed.tag()));
+                    } else {
+                        saved(next, landed.tag());
+                    }
                 }
                 case Pursuit.Lost lost -> {
                     commits.putBack(lost.mayHaveLanded());
@@ -189,6 +190,17 @@ public final class Holding implements Tenure {
                 }
             }
         });
+    }
+
+    private void saved(Binding next, ETag newTag) {
+        if (phase == Phase.OVER) {
+            return; // The roster was damaged or recovered, or has dropped this box.
+        }
+        binding = next;
+        tag = newTag;
+        calling = false;
+        commits.saved();
+        proceed();
     }
 
     private void release() {

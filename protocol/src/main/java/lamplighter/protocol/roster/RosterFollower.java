@@ -14,6 +14,7 @@ import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.calls.Reading;
 import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
@@ -44,6 +45,7 @@ public final class RosterFollower {
     private boolean keptHere;
     private StoreTime modified = new StoreTime(0);
     private StoreTime storeNow = new StoreTime(0);
+    private StoreTime lastRead = new StoreTime(0);
     private LocalTick revisedAt;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
 
@@ -74,6 +76,14 @@ public final class RosterFollower {
     /** The store's clock in its latest reply. For records and messages, never for a decision. */
     public StoreTime storeNow() {
         return storeNow;
+    }
+
+    /**
+     * Whether a whole recovery could have passed between the last read and that stamp. It goes by the store's clock, since
+     * a node's own may have stood still. Every recovery waits out more than the longest lease.
+     */
+    public boolean mayHaveMissedRecovery(StoreTime stamp) {
+        return stamp.since(lastRead).abs().plus(StoreTime.WOBBLE).compareTo(Timings.LONGEST_LEASE) >= 0;
     }
 
     /**
@@ -313,6 +323,7 @@ public final class RosterFollower {
 
     private void finish() {
         answeredAt = context.now();
+        lastRead = storeNow;
         reads.finished();
     }
 }

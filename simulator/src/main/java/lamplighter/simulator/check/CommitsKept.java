@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Yard;
@@ -18,6 +19,7 @@ import lamplighter.simulator.store.Uplink;
  * Data is fenced without clocks (rule 11), so this checker excuses no frozen machine. A commit lands only under the
  * generation that made it, and never after a later one. One that was called saved is in the bucket, and one that was
  * called fenced never gets there. State goes only when its app is deleted, and then before the name is served again.
+ * A slot that is not open has no apps: no commit there is called saved, and it is opened without state.
  */
 final class CommitsKept extends Checker {
     private final Map<Long, Long> generationOfCommit = new HashMap<>();
@@ -53,8 +55,22 @@ final class CommitsKept extends Checker {
     }
 
     @Override
+    public void rosterWritten(Roster before, Roster after) {
+        if (ledger.isDamaged() || after.floor() != before.floor()) {
+            return;
+        }
+        for (int slot = before.slots(); slot < after.slots(); slot++) {
+            Binding binding = ledger.binding(slot);
+            if (binding != null && !binding.states().isEmpty()) {
+                throw broken("slot %d was opened with the state of %s"
+                        .formatted(slot, binding.states().keySet()));
+            }
+        }
+    }
+
+    @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        if (ledger.isDamaged()) {
+        if (ledger.isDamaged() || (!isOpen(after.slot()) && after.states().isEmpty())) {
             return;
         }
         before.states().forEach((app, state) -> {
@@ -87,6 +103,10 @@ final class CommitsKept extends Checker {
         } else if (outcome == Tenure.Commit.SAVED) {
             if (newestLanded.getOrDefault(app, 0L) < count) {
                 throw broken("commit %d of %s was called saved, but never reached the bucket".formatted(count, app));
+            }
+            if (!isOpen(tenure.slot())) {
+                throw broken("commit %d of %s was called saved in slot %d, which is not open"
+                        .formatted(count, app, tenure.slot()));
             }
             if (isCurrent(tenure)) {
                 newestSaved.merge(app, count, Math::max);
@@ -142,6 +162,10 @@ final class CommitsKept extends Checker {
 
     private static boolean awaitsPurge(String app, Binding binding) {
         return binding.order() != null && binding.order().purge().containsKey(app);
+    }
+
+    private boolean isOpen(int slot) {
+        return slot < ledger.roster().slots();
     }
 
     private boolean isCurrent(Tenure tenure) {

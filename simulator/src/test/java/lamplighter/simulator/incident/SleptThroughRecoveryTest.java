@@ -1,0 +1,107 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.store.StoredObject;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The owner of an awake app sleeps, with its clock stopped, while the bucket loses data and is recovered. It wakes with
+ * its lease running, and the app commits. The store's {@code If-Match} creates a missing key.
+ */
+class SleptThroughRecoveryTest extends Incident {
+    private static final int SLEEP = 60;
+
+    private BoxMachine sleeper;
+
+    @BeforeEach
+    void anAppWithState() {
+        open(4, 1);
+        assertThat(post()).isNotInstanceOf(Answer.Refused.class);
+        sleeper = owner();
+    }
+
+    @Test
+    void aCommitThatMakesItsLostBindingAgainIsNotConfirmed() {
+        long saved = count(Tenure.Commit.SAVED);
+
+        sleepThroughRecoveryOf(Map.of());
+
+        assertThat(ledger.binding(0).states()).containsKey(SHOP);
+        assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
+    }
+
+    @Test
+    void anAppThatIsAddedAgainDoesNotInheritFromThatBinding() {
+        sleepThroughRecoveryOf(Map.of());
+
+        addShopAndExpectNoState();
+    }
+
+    @Test
+    void aSecondRecoveryDoesNotAdoptThatBinding() {
+        sleepThroughRecoveryOf(Map.of());
+
+        recover();
+
+        addShopAndExpectNoState();
+    }
+
+    @Test
+    void aCommitOnAnOldCopyOfItsBindingIsNotConfirmed() {
+        runFor(1);
+        long saved = count(Tenure.Commit.SAVED);
+        long before = shopsCount();
+        allBut(sleeper).forEach(BoxMachine::powerOff);
+
+        sleepThroughRecoveryOf(yard.store().shelf().backup());
+
+        assertThat(shopsCount()).isGreaterThan(before);
+        assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
+        everythingIsServed();
+    }
+
+    @Test
+    void aCommitThatLandsBetweenTheLossAndTheRecoveryIsKept() {
+        sleeper.uplink().delayRequests("get roster", seconds(2), seconds(2));
+        yard.store().shelf().restore(Map.of());
+        long saved = count(Tenure.Commit.SAVED);
+        post();
+        assertThat(count(Tenure.Commit.SAVED)).isGreaterThan(saved);
+        Binding remade = ledger.binding(0);
+
+        recover();
+        complete(yard.operator().add(List.of(new Assignment(SHOP, SHOP)), false));
+
+        assertThat(shop().states().get(SHOP)).isEqualTo(remade.states().get(SHOP));
+    }
+
+    private void sleepThroughRecoveryOf(Map<String, StoredObject> disk) {
+        long began = yard.world().now();
+        sleeper.suspend(seconds(SLEEP));
+        sleeper.uplink().delayRequests("get roster", seconds(1), seconds(SLEEP + 1));
+        sleeper.uplink().delayRequests("put beats/", seconds(1), seconds(SLEEP + 1));
+        yard.store().shelf().restore(disk);
+        recover();
+        runFor(SLEEP + 10 - secondsSince(began));
+    }
+
+    private void recover() {
+        yard.operator().recover(_ -> {});
+        runUntil(() -> !yard.operator().isRecovering());
+    }
+
+    private void addShopAndExpectNoState() {
+        complete(yard.operator().add(List.of(new Assignment(SHOP, null)), false));
+        assertThat(ledger.binding(0).states()).isEmpty();
+        everythingIsServed();
+    }
+}
