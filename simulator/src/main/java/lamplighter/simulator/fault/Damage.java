@@ -2,10 +2,14 @@ package lamplighter.simulator.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import lamplighter.protocol.operator.Assignment;
+import lamplighter.simulator.fleet.Yard;
 import lamplighter.simulator.store.Shelf;
 import lamplighter.simulator.store.StoredObject;
 
@@ -14,6 +18,8 @@ public enum Damage implements Fault {
     /** It comes back with a disk from some time ago. */
     OLD_DISK,
     EMPTY_DISK,
+    /** A box sleeps through that and the recovery with its clock stopped, and the hostnames are then imported again. */
+    EMPTY_DISK_WHILE_SUSPENDED,
     OBJECT_LOST,
     OBJECT_CORRUPT;
 
@@ -29,6 +35,12 @@ public enum Damage implements Fault {
                 storm.later(storm.spell(0.5, 100), () -> restore(storm, backup));
             }
             case EMPTY_DISK -> restore(storm, Map.of());
+            case EMPTY_DISK_WHILE_SUSPENDED -> {
+                Duration sleep = storm.spell(50, 120);
+                storm.box().suspend(sleep);
+                restore(storm, Map.of());
+                storm.later(sleep.plus(storm.dice.seconds(0, 10)), () -> importAgain(storm.yard));
+            }
             case OBJECT_LOST -> harmOne(storm, shelf::lose);
             case OBJECT_CORRUPT ->
                 harmOne(storm, key -> {
@@ -43,6 +55,15 @@ public enum Damage implements Fault {
         storm.yard.store().goAway(storm.spell(0.05, 20), false);
         storm.yard.store().shelf().restore(backup);
         recoverLater(storm);
+    }
+
+    private static void importAgain(Yard yard) {
+        yard.operator()
+                .add(
+                        IntStream.range(0, yard.blueprint().hostnames())
+                                .mapToObj(number -> new Assignment(Yard.hostname(number), null))
+                                .toList(),
+                        false);
     }
 
     private static void harmOne(Storm storm, Consumer<String> harm) {
