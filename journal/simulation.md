@@ -88,8 +88,8 @@ It now skips the steps that only served a read.
 - Reference seeds 41 to 140 at 9f22df4 had three failures. Two are in the table above, and the third is the miss of the 45 s just described.
 - Seeds 7,300,001 to 7,400,020 and 104 reference seeds at 7bde72d had no failure, and reached all 129 counters.
 - At ba3b8eb, seed 8380482 of 100,000 failed `CommitsKept`. The disk was emptied, and a box slept through `recover` with its clock stopped. On a store
-  whose `If-Match` creates, it wrote its binding again and confirmed a commit. The app was later added anew, in another slot. `recover` could
-  prevent that by writing every unopened slot, which takes about a minute. That is not built.
+  whose `If-Match` creates, it wrote its binding again and confirmed a commit. The app was later added anew, in another slot.
+  [Sleeping through a recovery](sleeping-through-recovery.md) has the fix.
 - At ba3b8eb, reference seeds 8500063 and 8500079 of 102 missed promise 5 in a brown-out after an outage. The roster was on time, by 10 s, and one
   box's polls were late. Faster polls would take most of a browned-out bucket. A hint from the edges to every box is untried.
 - At 544416e, seed 9326896 of 100,000 missed promise 5: a lone survivor restarted, was cut off for 27 s, and had to watch a 20 s lease. 105 reference seeds passed.
