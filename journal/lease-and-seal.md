@@ -48,6 +48,17 @@ We built the third (`Landmarks`). It rests on elapsed time and the order of revi
 0.3 s while its box still served. The simulator had no such fault, and the plain watch had been immune. Proof that a version is older than
 the one it replaced is now ignored.
 
+That guard lived in the watch of the current version, and was lost whenever a watch began afresh. Reading found three ways, and
+writing their tests a fourth. Each sealed a box that still served (`BeatWentBackTest`):
+
+- The key was seen missing before the old version came back.
+- The old version came back and was evicted between two sweeps.
+- A twin's read stumbled, which restarts its watch.
+- A lookout had seen the newer version, and its first sweep as a warden saw the older.
+
+Every new watch now starts from the one before it, whatever ended that. An agent that never saw the newer version cannot tell.
+Making it watch for a beat's period first would close most of that, but it would delay every failover in which the wardens die. It was not built.
+
 ## Resuming after an outage
 
 A lapsed box needs a beat and then a read of the roster. The read queued behind the poll that had been failing throughout, whose

@@ -22,9 +22,10 @@ public record Silence(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick
         return new Silence(tag, fromTheFuture ? storeNow : stamped, storeNow, now, LocalTick.LONG_AGO);
     }
 
-    /** This version, seen in place of that one. */
-    public Silence after(Silence replaced) {
-        return new Silence(tag, stamped, storeNow, since, replaced.since.orLater(replaced.notBefore));
+    /** This watch, begun after that one of the same key. No proof may now date it from before another version. */
+    public Silence after(Silence former) {
+        LocalTick bound = tag.equals(former.tag) ? former.notBefore : former.since.orLater(former.notBefore);
+        return new Silence(tag, stamped, storeNow, since, notBefore.orLater(bound));
     }
 
     /** The same version, seen again. */

@@ -84,11 +84,12 @@ final class Lookout {
     }
 
     private void judge(Map<String, Silence> listed, Set<String> ended) {
-        recollection.note(listed);
+        recollection.note(listed, context.now());
         var found = new HashSet<String>();
         for (Member member : follower.roster().members()) {
             Silence silence = recollection.of(member.box());
             if (silence == null
+                    || !listed.containsKey(member.box())
                     || ended.contains(member.box())
                     || context.elapsed(silence.seemsSince(context.now()), Logbook.WORTH_NOTING)) {
                 found.add(member.incarnation());

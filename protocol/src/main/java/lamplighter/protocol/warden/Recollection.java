@@ -2,7 +2,9 @@ package lamplighter.protocol.warden;
 
 import java.util.HashMap;
 import java.util.Map;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class Recollection {
     private Map<String, Silence> byBox = Map.of();
 
-    /** Replaces what it knew with a whole listing, and keeps the longer watch of each version that still stands. */
-    void note(Map<String, Silence> listed) {
+    /**
+     * Replaces what it knew with a whole listing, and keeps the longer watch of each version that still stands. A beat
+     * that has vanished is kept while its box could still serve on it, in case an older version comes back.
+     */
+    void note(Map<String, Silence> listed, LocalTick now) {
         var merged = new HashMap<>(listed);
         merged.replaceAll((box, silence) -> {
             Silence earlier = byBox.get(box);
@@ -22,17 +27,23 @@ public final class Recollection {
             }
             return earlier.tag().equals(silence.tag()) ? silence.continuing(earlier) : silence.after(earlier);
         });
+        byBox.forEach((box, vanished) -> {
+            if (now.isBefore(
+                    vanished.since().orLater(vanished.notBefore()).plus(Timings.atMost(Timings.LONGEST_LEASE)))) {
+                merged.putIfAbsent(box, vanished);
+            }
+        });
         byBox = merged;
     }
 
-    void learnFrom(Watch watch) {
+    void learnFrom(Watch watch, LocalTick now) {
         var listed = new HashMap<String, Silence>();
         for (Sighting sighting : watch.sightings()) {
             if (sighting.silence != null) {
                 listed.put(sighting.box, sighting.silence);
             }
         }
-        note(listed);
+        note(listed, now);
     }
 
     void tell(Watch watch) {

@@ -50,7 +50,7 @@ final class Shift {
         this.recollection = recollection;
         this.grace = grace;
         review = new Gathered(context, GATHER, this::review);
-        watch = new Watch(context, follower, this::reviewSoon);
+        watch = new Watch(context, follower, recollection, this::reviewSoon);
         sealer = new Sealer(context, watch, grace, withdrawals, self);
         registrar = new Registrar(scope, follower, watch, edgesExist, this::reviewSoon);
         logbook = new Logbook(context, watch);
@@ -98,7 +98,7 @@ final class Shift {
             }
             if (context.elapsed(notedAt, NOTE_EVERY)) {
                 notedAt = context.now();
-                recollection.learnFrom(watch);
+                recollection.learnFrom(watch, context.now());
             }
             logbook.compare();
             sweptAt = context.now();

@@ -58,8 +58,12 @@ final class Sighting {
 
     private @Nullable ETag barred;
 
-    Sighting(String box, LocalTick now) {
+    /** The watch before this one: of a version that was replaced or has vanished, or from before this shift. */
+    private @Nullable Silence former;
+
+    Sighting(String box, @Nullable Silence recalled, LocalTick now) {
         this.box = box;
+        former = recalled;
         signalSince = now;
     }
 
@@ -72,10 +76,11 @@ final class Sighting {
             } else if (silence != null) {
                 others.merge(silence.tag(), silence, Silence::continuing);
             }
+            endWatch();
             barred = null;
             renewedAt = newSignal == signal ? now : LocalTick.LONG_AGO;
             Silence first = Silence.first(tag, stamped, storeNow, now);
-            silence = silence == null || newSignal == BoxState.EVICTED.signal() ? first : first.after(silence);
+            silence = former == null || newSignal == BoxState.EVICTED.signal() ? first : first.after(former);
         }
         signals(newSignal, now);
     }
@@ -93,13 +98,15 @@ final class Sighting {
     /** The version just seen is an eviction, written over this one. */
     void bars(Silence lastBeat) {
         barred = lastBeat.tag();
+        boolean sawAnother = former != null && silence != null && !former.tag().equals(silence.tag());
+        Silence dated = sawAnother ? lastBeat.after(requireNonNull(former)) : lastBeat;
         // Our own watch first: it may know that the version is not as old as it seems.
-        recall(others.getOrDefault(lastBeat.tag(), lastBeat));
-        recall(lastBeat);
+        recall(others.getOrDefault(barred, dated));
+        recall(dated);
     }
 
     void sawNothing(LocalTick now) {
-        silence = null;
+        endWatch();
         signals(ABSENT, now);
     }
 
@@ -119,6 +126,13 @@ final class Sighting {
     /** Whether the last read was of the version last seen. */
     boolean isRead() {
         return read != null && Objects.equals(read.tag(), silence == null ? null : silence.tag());
+    }
+
+    private void endWatch() {
+        if (silence != null) {
+            former = silence;
+            silence = null;
+        }
     }
 
     private void signals(int newSignal, LocalTick now) {

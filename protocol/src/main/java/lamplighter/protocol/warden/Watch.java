@@ -30,6 +30,7 @@ final class Watch {
 
     private final Context context;
     private final RosterFollower follower;
+    private final Recollection recollection;
     private final Runnable learnt;
     private final Map<String, Sighting> sightings = new LinkedHashMap<>();
     private final Map<String, Member> members = new HashMap<>();
@@ -40,9 +41,10 @@ final class Watch {
     private final SequencedMap<String, LocalTick> calls = new LinkedHashMap<>();
 
     /** @param learnt runs after each page, read and write */
-    Watch(Context context, RosterFollower follower, Runnable learnt) {
+    Watch(Context context, RosterFollower follower, Recollection recollection, Runnable learnt) {
         this.context = context;
         this.follower = follower;
+        this.recollection = recollection;
         this.learnt = learnt;
     }
 
@@ -51,7 +53,7 @@ final class Watch {
     }
 
     Sighting of(String box) {
-        return sightings.computeIfAbsent(box, _ -> new Sighting(box, context.now()));
+        return sightings.computeIfAbsent(box, _ -> new Sighting(box, recollection.of(box), context.now()));
     }
 
     @Nullable

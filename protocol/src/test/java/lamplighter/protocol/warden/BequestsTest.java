@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class BequestsTest {
     private final Bench bench = new Bench(1);
     private final Context context = bench.context("warden");
-    private final Watch watch = new Watch(context, new RosterFollower(context, () -> {}), () -> {});
+    private final Watch watch = new Watch(context, new RosterFollower(context, () -> {}), new Recollection(), () -> {});
     private final Bequests bequests = new Bequests(context, watch);
     private final Roster before = placed(2, 2);
     private final Roster after = place(before.next(leaving(before, List.of(before.member(1)))));

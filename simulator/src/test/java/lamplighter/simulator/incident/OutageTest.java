@@ -3,16 +3,11 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.check.Life;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
-import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the fleet does when the whole bucket has been away, and returns. */
 class OutageTest extends Incident {
@@ -48,31 +43,6 @@ class OutageTest extends Incident {
         runUntil(() -> !isMember(life));
 
         assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(20);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aBeatThatWentBackIsNotDatedByItsOldBearings(boolean evicted) {
-        open(8, 0, 32, lease(20));
-        runFor(40);
-        BoxMachine box = bystanders().getFirst();
-        BoxMachine warden = wardens().getFirst();
-        String key = Beat.key(box.name());
-        StoredObject old = yard.store().shelf().backup().get(key);
-        runFor(40);
-        runUntilItHasBeaten(box);
-
-        box.uplink().cut(FOR_GOOD);
-        Map<String, StoredObject> objects = yard.store().shelf().backup();
-        objects.put(key, old);
-        yard.store().shelf().restore(objects);
-        if (evicted) {
-            runFor(1);
-            yard.operator().evict(box.name());
-        }
-        runUntil(() -> warden.agent().box().roster().members().size() == 7);
-
-        assertThat(serves(box)).isFalse();
     }
 
     @Test

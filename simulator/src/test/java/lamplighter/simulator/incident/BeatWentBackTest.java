@@ -1,0 +1,123 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.simulator.check.Life;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.store.StoredObject;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An old version of one beat comes back with its old stamp, while its box is cut off and still serves. The version's
+ * bearings prove it old, and nobody who saw a newer one may act on that.
+ */
+class BeatWentBackTest extends Incident {
+    private BoxMachine box;
+    private Life life;
+    private String key;
+    private StoredObject old;
+
+    @BeforeEach
+    void keepAnOldBeat() {
+        open(8, 0, 32, lease(20));
+        runFor(40);
+        box = bystanders().getFirst();
+        life = lifeOf(box);
+        key = Beat.key(box.name());
+        old = yard.store().shelf().peek(key);
+        runFor(40);
+    }
+
+    @Test
+    void itIsNotDatedByItsOldBearings() {
+        cutOff();
+        putBack();
+
+        itStopsBeforeItsSeal();
+    }
+
+    @Test
+    void norWhenItIsThenEvicted() {
+        cutOff();
+        putBack();
+        runFor(1);
+        yard.operator().evict(box.name());
+
+        itStopsBeforeItsSeal();
+    }
+
+    @Test
+    void norWhenItIsEvictedBetweenTwoSweeps() {
+        cutOff();
+        wardens().forEach(warden -> warden.pause(seconds(2)));
+        putBack();
+        yard.operator().evict(box.name());
+
+        itStopsBeforeItsSeal();
+    }
+
+    @Test
+    void norWhenTheKeyWasMissingInBetween() {
+        cutOff();
+        yard.store().shelf().lose(key);
+        runFor(2);
+        putBack();
+
+        itStopsBeforeItsSeal();
+    }
+
+    @Test
+    void norByALookoutThatBecomesAWarden() {
+        cutOff();
+        wardens().forEach(Machine::powerOff);
+        long shifts = count(Event.WARDEN_ON_DUTY);
+        while (count(Event.WARDEN_ON_DUTY) == shifts) {
+            runFor(0.001);
+        }
+        putBack();
+
+        itStopsBeforeItsSeal();
+    }
+
+    @Test
+    void norByATwinWhoseReadsStumble() {
+        BoxMachine twin = yard.addTwin(box);
+        runFor(40);
+        old = yard.store().shelf().peek(key);
+        runFor(40);
+        cutOff();
+        putBack();
+        runFor(1);
+        twin.uplink().delayReplies("get beats/", seconds(3.2), seconds(3.2));
+
+        itStopsBeforeItsSeal();
+    }
+
+    private void cutOff() {
+        runUntilItHasBeaten(box);
+        box.uplink().cut(FOR_GOOD);
+        runFor(0.6);
+    }
+
+    private void putBack() {
+        Map<String, StoredObject> objects = yard.store().shelf().backup();
+        objects.put(key, old);
+        yard.store().shelf().restore(objects);
+    }
+
+    private void itStopsBeforeItsSeal() {
+        BoxMachine onlooker = bystanders().get(1);
+        runUntil(() -> Beat.signalsSeal(
+                Beat.signalOfSize(yard.store().shelf().peek(key).body().length)));
+
+        assertThat(serves(box)).isFalse();
+        runUntil(() -> onlooker.agent().box().roster().members().stream()
+                .noneMatch(member -> member.incarnation().equals(life.incarnation())));
+        assertThat(serves(box)).isFalse();
+    }
+}
