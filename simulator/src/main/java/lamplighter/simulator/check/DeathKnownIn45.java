@@ -22,7 +22,8 @@ import lamplighter.simulator.fleet.Yard;
  * within 15 s of the bucket's return to it.
  *
  * <p>An agent that has just started can vouch for no time before that, so it has 45 s from reaching the bucket. A box
- * that was not following the roster before the death, or has seen a clock jump, cannot date the last beat and must watch
+ * that was not following the roster before the death, has restarted since with no chance to read it, or has seen a
+ * clock jump, cannot date the last beat and must watch
  * it for a whole lease. For that box, a lease above 8 s lengthens the 15 s by as much.
  */
 final class DeathKnownIn45 extends Checker {
@@ -31,6 +32,9 @@ final class DeathKnownIn45 extends Checker {
     private static final long AFTER_RETURN = 15 * SECOND - SWEEP.toNanos();
 
     private static final long BEYOND_A_WATCH = AFTER_RETURN - 8 * SECOND;
+
+    /** A call that was lost in a cut is sent again within 2.5 s, and the roster takes two calls. */
+    private static final long TIME_TO_READ = 3 * SECOND;
 
     private record Admitted(Member member, Life life) {}
 
@@ -41,6 +45,7 @@ final class DeathKnownIn45 extends Checker {
     private final Map<BoxMachine, TreeMap<Long, Long>> spellsInTouch = new HashMap<>();
 
     private final Map<Agent, Long> firstInTouch = new HashMap<>();
+    private final Map<Agent, Long> firstChanceToRead = new HashMap<>();
     private final Consumer<Violation> missed;
 
     DeathKnownIn45(Yard yard, Ledger ledger, Consumer<Violation> missed) {
@@ -96,6 +101,11 @@ final class DeathKnownIn45 extends Checker {
                 spellsInTouch.computeIfAbsent(box, _ -> new TreeMap<>()).put(box.inTouchSince(), now());
                 firstInTouch.putIfAbsent(box.agent(), box.inTouchSince());
             }
+            if (box.process().isAlive()
+                    && (now() - box.inTouchSince() >= TIME_TO_READ
+                            || !box.agent().box().roster().members().isEmpty())) {
+                firstChanceToRead.putIfAbsent(box.agent(), now());
+            }
         }
     }
 
@@ -110,10 +120,17 @@ final class DeathKnownIn45 extends Checker {
         Map.Entry<Long, Long> spell =
                 spellsInTouch.getOrDefault(box, new TreeMap<>()).floorEntry(since);
         return ledger.firstBeatOf(dead.agent()) < lastBeat - Timings.PULSE.toNanos()
+                && !forgot(box, lastBeat)
                 && spell != null
                 && spell.getValue() >= lastBeat - SECOND
                 && !yard.store().shelf().clockSteppedSince(since)
                 && yard.boxes().stream().noneMatch(other -> other.clockStoodSince(since));
+    }
+
+    /** Whether its agent is newer than that time, and has had no roster, nor a chance of one, before this spell. */
+    private boolean forgot(BoxMachine box, long time) {
+        long first = firstChanceToRead.get(box.agent());
+        return first > time && first >= box.inTouchSince();
     }
 
     private static boolean lists(Roster roster, Member member) {

@@ -8,6 +8,8 @@ import lamplighter.simulator.check.Life;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the fleet does when the whole bucket has been away, and returns. */
 class OutageTest extends Incident {
@@ -24,6 +26,28 @@ class OutageTest extends Incident {
         runFor(60);
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(10);
+    }
+
+    /** One read of the roster is enough to date the last beats. Without one, only a whole watch can. */
+    @ParameterizedTest
+    @CsvSource({"3, 8, 10", "0.3, 0, 27"})
+    void aSurvivorRestartsAndIsCutOff(double secondsInTouch, int membersKnown, double secondsToSeal) {
+        open(8, 0, 8, lease(20));
+        runFor(60);
+        BoxMachine survivor = bystanders().getFirst();
+        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        allBut(survivor).forEach(Machine::powerOff);
+        runFor(1);
+
+        survivor.powerOff();
+        survivor.uplink().cut(seconds(5));
+        survivor.start();
+        runFor(5 + secondsInTouch);
+        survivor.uplink().cut(seconds(50));
+        runFor(50);
+        assertThat(survivor.agent().box().roster().members()).hasSize(membersKnown);
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(secondsToSeal);
     }
 
     @Test
