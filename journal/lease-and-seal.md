@@ -56,8 +56,19 @@ writing their tests a fourth. Each sealed a box that still served (`BeatWentBack
 - A twin's read stumbled, which restarts its watch.
 - A lookout had seen the newer version, and its first sweep as a warden saw the older.
 
-Every new watch now starts from the one before it, whatever ended that. An agent that never saw the newer version cannot tell.
-Making it watch for a beat's period first would close most of that, but it would delay every failover in which the wardens die. It was not built.
+**A first fix that review rejected** only carried the guard from each watch to the next. A reviewer's probes found three faults:
+
+| probe | result |
+|---|---|
+| Lookouts saw the newer version, and then an eviction of the older | Sealed while serving, in 4 of 15 timings |
+| The older version stated 8 s, and the lost one 20 s | Sealed after 9.2 s, while serving |
+| A paused lookout handled an old listing on waking, so rightful beats looked rolled back | A seal took 20.4 s instead of 2.4 s |
+
+A watch now keeps the stamp and first sighting of the version before it. The key went back only if both say so, since a pause misleads
+one and a step of the store's clock the other. Then no proof counts, and the longest lease is waited out. All three probes pass.
+
+An agent that never saw the newer version cannot tell: with every warden dead, the probe still seals a cut-off box after 12 to 15 s of its 20.
+Only a whole watch would close that, which is what the 15 s deadline rules out. It stands among the assumptions.
 
 ## Resuming after an outage
 

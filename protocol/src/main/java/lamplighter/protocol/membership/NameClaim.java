@@ -69,7 +69,7 @@ public final class NameClaim {
             boolean bucketStumbled = context.elapsed(began, DEFERENCE);
             if (silence == null || !silence.tag().equals(found.tag()) || bucketStumbled) {
                 Silence first = Silence.first(found.tag(), found.modified(), found.now(), context.now());
-                silence = silence == null ? first : first.after(silence);
+                silence = silence == null ? first : first.after(silence, context.now());
             }
             silence = silence.at(found.now());
             judge(found, Beat.decode(found.body()).orElse(null), silence);

@@ -47,8 +47,7 @@ final class Logbook {
 
         Silence asOf(LocalTick now, StoreTime storeNow) {
             var stamped = new StoreTime(storeNow.epochMillis() - (ageMillis == null ? 0 : ageMillis));
-            return new Silence(
-                    new ETag(tag), stamped, storeNow, now.minus(Duration.ofMillis(stoodMillis)), LocalTick.LONG_AGO);
+            return new Silence(new ETag(tag), stamped, storeNow, now.minus(Duration.ofMillis(stoodMillis)));
         }
     }
 

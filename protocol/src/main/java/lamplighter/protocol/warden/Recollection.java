@@ -25,11 +25,10 @@ public final class Recollection {
             if (earlier == null) {
                 return silence;
             }
-            return earlier.tag().equals(silence.tag()) ? silence.continuing(earlier) : silence.after(earlier);
+            return earlier.tag().equals(silence.tag()) ? silence.continuing(earlier) : silence.after(earlier, now);
         });
         byBox.forEach((box, vanished) -> {
-            if (now.isBefore(
-                    vanished.since().orLater(vanished.notBefore()).plus(Timings.atMost(Timings.LONGEST_LEASE)))) {
+            if (now.isBefore(vanished.since().plus(Timings.atMost(Timings.LONGEST_LEASE)))) {
                 merged.putIfAbsent(box, vanished);
             }
         });

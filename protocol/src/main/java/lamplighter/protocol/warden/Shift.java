@@ -63,6 +63,9 @@ final class Shift {
     }
 
     void end() {
+        if (hasSwept()) {
+            recollection.learnFrom(watch, context.now());
+        }
         scope.close();
     }
 

@@ -58,7 +58,7 @@ final class Sighting {
 
     private @Nullable ETag barred;
 
-    /** The watch before this one: of a version that was replaced or has vanished, or from before this shift. */
+    /** The last watch that ended: its version was replaced or has vanished, or it is from before this shift. */
     private @Nullable Silence former;
 
     Sighting(String box, @Nullable Silence recalled, LocalTick now) {
@@ -80,7 +80,7 @@ final class Sighting {
             barred = null;
             renewedAt = newSignal == signal ? now : LocalTick.LONG_AGO;
             Silence first = Silence.first(tag, stamped, storeNow, now);
-            silence = former == null || newSignal == BoxState.EVICTED.signal() ? first : first.after(former);
+            silence = former == null ? first : first.after(former, now);
         }
         signals(newSignal, now);
     }
@@ -96,13 +96,13 @@ final class Sighting {
     }
 
     /** The version just seen is an eviction, written over this one. */
-    void bars(Silence lastBeat) {
+    void bars(Silence lastBeat, LocalTick now) {
         barred = lastBeat.tag();
-        boolean sawAnother = former != null && silence != null && !former.tag().equals(silence.tag());
-        Silence dated = sawAnother ? lastBeat.after(requireNonNull(former)) : lastBeat;
-        // Our own watch first: it may know that the version is not as old as it seems.
-        recall(others.getOrDefault(barred, dated));
-        recall(dated);
+        silence = requireNonNull(silence).barring(lastBeat, now);
+        Silence watched = others.get(barred);
+        if (watched != null) {
+            recall(watched);
+        }
     }
 
     void sawNothing(LocalTick now) {

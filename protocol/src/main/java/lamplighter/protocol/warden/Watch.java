@@ -166,7 +166,7 @@ final class Watch {
                 Beat.Version barred = beat.barred();
                 sighting.recall(dated(beat, found.tag(), found.modified(), now));
                 if (barred != null) {
-                    sighting.bars(dated(beat, new ETag(barred.tag()), barred.stamped(), now));
+                    sighting.bars(dated(beat, new ETag(barred.tag()), barred.stamped(), now), now);
                 }
             }
         }

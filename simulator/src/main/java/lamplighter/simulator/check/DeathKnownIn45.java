@@ -33,8 +33,11 @@ final class DeathKnownIn45 extends Checker {
 
     private static final long BEYOND_A_WATCH = AFTER_RETURN - 8 * SECOND;
 
-    /** A call that was lost in a cut is sent again within 2.5 s, and the roster takes two calls. */
-    private static final long TIME_TO_READ = 3 * SECOND;
+    /** The roster takes two calls. */
+    private static final long FIRST_READ = 3 * SECOND / 4;
+
+    /** A call that was lost in a cut is sent again within 2.5 s. */
+    private static final long READ_AFTER_A_CUT = 3 * SECOND;
 
     private record Admitted(Member member, Life life) {}
 
@@ -101,12 +104,18 @@ final class DeathKnownIn45 extends Checker {
                 spellsInTouch.computeIfAbsent(box, _ -> new TreeMap<>()).put(box.inTouchSince(), now());
                 firstInTouch.putIfAbsent(box.agent(), box.inTouchSince());
             }
-            if (box.process().isAlive()
-                    && (now() - box.inTouchSince() >= TIME_TO_READ
-                            || !box.agent().box().roster().members().isEmpty())) {
+            if (box.process().isAlive() && hasHadAChanceToRead(box)) {
                 firstChanceToRead.putIfAbsent(box.agent(), now());
             }
         }
+    }
+
+    private boolean hasHadAChanceToRead(BoxMachine box) {
+        long spell = box.inTouchSince();
+        boolean nothingWasLost =
+                spell == box.process().runningSince() && spell == firstInTouch.getOrDefault(box.agent(), spell);
+        return now() - spell >= (nothingWasLost ? FIRST_READ : READ_AFTER_A_CUT)
+                || !box.agent().box().roster().members().isEmpty();
     }
 
     private long firstReach(Agent agent) {
@@ -129,7 +138,7 @@ final class DeathKnownIn45 extends Checker {
 
     /** Whether its agent is newer than that time, and has had no roster, nor a chance of one, before this spell. */
     private boolean forgot(BoxMachine box, long time) {
-        long first = firstChanceToRead.get(box.agent());
+        long first = firstChanceToRead.getOrDefault(box.agent(), now());
         return first > time && first >= box.inTouchSince();
     }
 

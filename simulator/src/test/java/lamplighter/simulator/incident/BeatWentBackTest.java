@@ -85,6 +85,30 @@ class BeatWentBackTest extends Incident {
     }
 
     @Test
+    void norByALookoutThatSawItEvicted() {
+        cutOff();
+        wardens().forEach(Machine::powerOff);
+        runFor(5);
+        putBack();
+        yard.operator().evict(box.name());
+
+        itStopsBeforeItsSeal();
+    }
+
+    @Test
+    void theShorterLeaseThatItStatesDoesNotCount() {
+        complete(yard.operator().set("lease", settings -> settings.withLeaseMillis(8000)));
+        runFor(20);
+        old = yard.store().shelf().peek(key);
+        complete(yard.operator().set("lease", settings -> settings.withLeaseMillis(20_000)));
+        runFor(20);
+        cutOff();
+        putBack();
+
+        itStopsBeforeItsSeal();
+    }
+
+    @Test
     void norByATwinWhoseReadsStumble() {
         BoxMachine twin = yard.addTwin(box);
         runFor(40);

@@ -10,6 +10,7 @@ import lamplighter.simulator.fleet.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the fleet does when the whole bucket has been away, and returns. */
 class OutageTest extends Incident {
@@ -30,8 +31,9 @@ class OutageTest extends Incident {
 
     /** One read of the roster is enough to date the last beats. Without one, only a whole watch can. */
     @ParameterizedTest
-    @CsvSource({"3, 8, 10", "0.3, 0, 27"})
-    void aSurvivorRestartsAndIsCutOff(double secondsInTouch, int membersKnown, double secondsToSeal) {
+    @CsvSource({"0, 1, 8, 10", "5, 3, 8, 10", "5, 0.3, 0, 27"})
+    void aSurvivorRestartsAndIsCutOff(
+            double secondsCutOff, double secondsInTouch, int membersKnown, double secondsToSeal) {
         open(8, 0, 8, lease(20));
         runFor(60);
         BoxMachine survivor = bystanders().getFirst();
@@ -40,14 +42,34 @@ class OutageTest extends Incident {
         runFor(1);
 
         survivor.powerOff();
-        survivor.uplink().cut(seconds(5));
+        survivor.uplink().cut(seconds(secondsCutOff));
         survivor.start();
-        runFor(5 + secondsInTouch);
+        runFor(secondsCutOff + secondsInTouch);
         survivor.uplink().cut(seconds(50));
         runFor(50);
         assertThat(survivor.agent().box().roster().members()).hasSize(membersKnown);
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(secondsToSeal);
+    }
+
+    /** A listing that it handles on waking is old, and must not make the beats that followed it look rolled back. */
+    @ParameterizedTest
+    @ValueSource(doubles = {5.5, 7.65})
+    void aLookoutThatWakesAloneSealsAtOnce(double pausedAfter) {
+        open(8, 0, 8, lease(20));
+        runFor(60);
+        BoxMachine survivor = bystanders().getFirst();
+        List<BoxMachine> rest = bystanders().stream().skip(1).toList();
+        List<Life> dead = rest.stream().map(this::lifeOf).toList();
+        wardens().forEach(Machine::powerOff);
+        runFor(pausedAfter);
+
+        survivor.pause(seconds(60));
+        runFor(7);
+        rest.forEach(Machine::powerOff);
+        runFor(53);
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(10);
     }
 
     @Test
