@@ -15,25 +15,39 @@ import lamplighter.protocol.time.StoreTime;
  * @param storeNow the store's clock when the version was last seen
  * @param since when the version is first known to have stood: this node saw it, or has proof
  * @param passed the newest other version that this node has seen under the key
- * @param wentBack whether this version is older than that one. Its box may then be serving on the lost one, so neither
- *     its age nor the lease that it states counts.
+ * @param order how this version stands to that one
  */
-public record Silence(
-        ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since, Passed passed, boolean wentBack) {
+public record Silence(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since, Passed passed, Order order) {
+
+    /** From the least suspect to the most. */
+    public enum Order {
+        FORWARD,
+        /** Only the stamps say that it is older. No proof of its age counts, but the lease that it states does. */
+        DOUBTFUL,
+        /** Its box may be serving on the lost version, so neither its age nor the lease that it states counts. */
+        WENT_BACK;
+
+        Order orWorse(Order other) {
+            return compareTo(other) >= 0 ? this : other;
+        }
+    }
 
     /** What is kept of a version that was replaced. */
     public record Passed(StoreTime stamped, LocalTick since) {
         static final Passed NONE = new Passed(new StoreTime(0), LocalTick.LONG_AGO);
 
-        /** Both clocks must say so. A step back of the store's misleads one, and a pause of our own the other. */
-        boolean isNewerThan(Silence version, LocalTick now) {
-            return stamped.since(version.stamped).isPositive()
-                    && version.seemsSince(now).isBefore(since);
+        /** It takes both clocks to be sure. A step back of the store's misleads one, and a pause of our own the other. */
+        Order orderOf(Silence version, LocalTick now) {
+            Duration back = stamped.since(version.stamped);
+            if (back.isPositive() && version.seemsSince(now).isBefore(since)) {
+                return Order.WENT_BACK;
+            }
+            return back.compareTo(StoreTime.WOBBLE) >= 0 ? Order.DOUBTFUL : Order.FORWARD;
         }
     }
 
     public Silence(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since) {
-        this(tag, stamped, storeNow, since, Passed.NONE, false);
+        this(tag, stamped, storeNow, since, Passed.NONE, Order.FORWARD);
     }
 
     public static Silence first(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick now) {
@@ -44,43 +58,48 @@ public record Silence(
     /** This watch, just begun after that one of the same key. */
     public Silence after(Silence former, LocalTick now) {
         boolean same = tag.equals(former.tag);
-        Passed newest = same || former.wentBack ? former.passed : new Passed(former.stamped, former.since);
-        return new Silence(
-                tag, stamped, storeNow, since, newest, (same && former.wentBack) || newest.isNewerThan(this, now));
+        Passed newest =
+                same || former.order == Order.WENT_BACK ? former.passed : new Passed(former.stamped, former.since);
+        Order found = newest.orderOf(this, now);
+        return new Silence(tag, stamped, storeNow, since, newest, same ? found.orWorse(former.order) : found);
     }
 
     /** This version is an eviction, written over that one. It goes on with that one's watch. */
     public Silence barring(Silence lastBeat, LocalTick now) {
-        return passed.isNewerThan(lastBeat, now)
-                ? new Silence(tag, stamped, storeNow, since, passed, true)
-                : continuing(lastBeat);
+        Order found = passed.orderOf(lastBeat, now);
+        return found == Order.FORWARD
+                ? continuing(lastBeat)
+                : new Silence(tag, stamped, storeNow, since, passed, found.orWorse(order));
     }
 
     /** The same version, seen again. */
     public Silence at(StoreTime later) {
         long back = storeNow.epochMillis() - later.epochMillis();
         if (back > StoreTime.WOBBLE.toMillis()) {
-            return new Silence(tag, new StoreTime(stamped.epochMillis() - back), later, since, passed, wentBack);
+            return new Silence(tag, new StoreTime(stamped.epochMillis() - back), later, since, passed, order);
         }
-        return back < 0 ? new Silence(tag, stamped, later, since, passed, wentBack) : this;
+        return back < 0 ? new Silence(tag, stamped, later, since, passed, order) : this;
     }
 
     /** There is other evidence that it had been written by then. */
     public Silence watchedSince(LocalTick earlier) {
-        return wentBack ? this : new Silence(tag, stamped, storeNow, since.orEarlier(earlier), passed, false);
+        return order == Order.FORWARD
+                ? new Silence(tag, stamped, storeNow, since.orEarlier(earlier), passed, order)
+                : this;
     }
 
     /** Takes over a longer watch of the same beat, with the age that it had by the store's clock, steps and all. */
     public Silence continuing(Silence other) {
         long oldest = storeNow.epochMillis() - other.at(storeNow).age().toMillis();
-        LocalTick longest = wentBack == other.wentBack ? since.orEarlier(other.since) : wentBack ? since : other.since;
+        Order worse = order.orWorse(other.order);
+        LocalTick longest = order == other.order ? since.orEarlier(other.since) : order == worse ? since : other.since;
         return new Silence(
                 tag,
                 new StoreTime(Math.min(stamped.epochMillis(), oldest)),
                 storeNow,
                 longest,
                 passed.since.isBefore(other.passed.since) ? other.passed : passed,
-                wentBack || other.wentBack);
+                worse);
     }
 
     /** By the store's clock. */
@@ -94,7 +113,7 @@ public record Silence(
     }
 
     public boolean outlasts(Duration stated, LocalTick now) {
-        Duration lease = wentBack ? Timings.LONGEST_LEASE : stated;
+        Duration lease = order == Order.WENT_BACK ? Timings.LONGEST_LEASE : stated;
         boolean stampsAgree = age().compareTo(lease) >= 0;
         boolean watched = since.plus(lease).isBefore(now);
         return stampsAgree && watched;
