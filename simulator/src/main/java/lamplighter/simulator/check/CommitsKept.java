@@ -30,6 +30,7 @@ final class CommitsKept extends Checker {
     private final Set<Long> landed = new HashSet<>();
     private final Set<Long> fenced = new HashSet<>();
     private final Set<String> doomed = new HashSet<>();
+    private final Set<Integer> remade = new HashSet<>();
     private long lastCountBeforeRecovery;
 
     CommitsKept(Yard yard, Ledger ledger) {
@@ -51,6 +52,9 @@ final class CommitsKept extends Checker {
     /** Where a disk was lost and {@code If-Match} creates, an old commit can make its object again. */
     @Override
     public void bindingCreated(Binding created) {
+        if (!created.states().isEmpty()) {
+            remade.add(created.slot());
+        }
         created.states().forEach((app, state) -> newestLanded.merge(app, countIn(state), Math::max));
     }
 
@@ -70,7 +74,7 @@ final class CommitsKept extends Checker {
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        if (ledger.isDamaged() || (!isOpen(after.slot()) && after.states().isEmpty())) {
+        if (ledger.isDamaged() || clearsLeftover(after)) {
             return;
         }
         before.states().forEach((app, state) -> {
@@ -162,6 +166,11 @@ final class CommitsKept extends Checker {
 
     private static boolean awaitsPurge(String app, Binding binding) {
         return binding.order() != null && binding.order().purge().containsKey(app);
+    }
+
+    /** An unopened slot's state may go only if the bucket had lost it, and a late write brought it back. */
+    private boolean clearsLeftover(Binding after) {
+        return !isOpen(after.slot()) && after.states().isEmpty() && remade.contains(after.slot());
     }
 
     private boolean isOpen(int slot) {
