@@ -151,6 +151,10 @@ final class Incarnation {
             agent.died("the roster has dropped it" + (departure == null ? "" : ": " + departure.cause()));
             return;
         }
+        if (self == null && roster.floor() > known.floor()) {
+            agent.died("the bucket was recovered while it was joining, and may have lost its seal");
+            return;
+        }
         if (roster.epoch() != known.epoch()) {
             follow(roster);
         }

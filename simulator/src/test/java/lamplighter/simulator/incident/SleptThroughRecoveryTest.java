@@ -84,6 +84,24 @@ class SleptThroughRecoveryTest extends Incident {
         assertThat(shop().states().get(SHOP)).isEqualTo(remade.states().get(SHOP));
     }
 
+    @Test
+    void aJoinerThatSleptThroughItsSealComesBackAsANewIncarnation() {
+        BoxMachine joiner = yard.addBox(sleeper.pool(), 1);
+        joiner.start();
+        while (ledger.roster().named(joiner.name()) == null) {
+            runFor(0.001);
+        }
+        String sealed = ledger.roster().named(joiner.name()).incarnation();
+        joiner.suspend(seconds(100));
+        runUntil(() -> ledger.roster().named(joiner.name()) == null);
+        yard.store().shelf().restore(Map.of());
+        recover();
+
+        runUntil(() -> ledger.roster().named(joiner.name()) != null);
+
+        assertThat(ledger.roster().named(joiner.name()).incarnation()).isNotEqualTo(sealed);
+    }
+
     private void sleepThroughRecoveryOf(Map<String, StoredObject> disk) {
         long began = yard.world().now();
         sleeper.suspend(seconds(SLEEP));
