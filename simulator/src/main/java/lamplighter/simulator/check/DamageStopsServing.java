@@ -16,8 +16,11 @@ import lamplighter.simulator.store.StoredObject;
 final class DamageStopsServing extends Checker {
     private static final long TIME_TO_NOTICE = 15 * Timeline.SECOND;
 
+    /** @param hiddenUntil until when the store was then going to be away, so that no box could see the damage */
+    private record Betrayal(long at, long hiddenUntil) {}
+
     private final Map<Agent, Long> epochs = new HashMap<>();
-    private final Map<Agent, Long> betrayedAt = new HashMap<>();
+    private final Map<Agent, Betrayal> betrayals = new HashMap<>();
     private boolean missing;
 
     DamageStopsServing(Yard yard, Ledger ledger) {
@@ -34,7 +37,11 @@ final class DamageStopsServing extends Checker {
                     .orElse(0L);
             epochs.forEach((agent, epoch) -> {
                 if (epoch > left) {
-                    betrayedAt.putIfAbsent(agent, now());
+                    betrayals.putIfAbsent(
+                            agent, new Betrayal(now(), yard.store().awayUntil()));
+                } else if (betrayals.containsKey(agent)
+                        && now() < betrayals.get(agent).hiddenUntil()) {
+                    betrayals.remove(agent);
                 }
             });
         }
@@ -48,17 +55,17 @@ final class DamageStopsServing extends Checker {
             throw broken("%s went back from epoch %d to %d".formatted(agent.machine(), before, epoch));
         } else if (epoch > before) {
             if (agent.box().roster().floor() > before) { // It has taken up a recovered roster.
-                betrayedAt.remove(agent);
+                betrayals.remove(agent);
             }
             epochs.put(agent, epoch);
         }
         if (missing && yard.store().shelf().peek(RosterHead.KEY) != null) {
             missing = false;
-            betrayedAt.clear(); // If-Match has created it again, perhaps as the very next version.
+            betrayals.clear(); // If-Match has created it again, perhaps as the very next version.
         }
-        Long since = betrayedAt.isEmpty() ? null : betrayedAt.get(agent);
-        if (since != null
-                && now() - Math.max(since, agent.machine().inTouchSince()) > TIME_TO_NOTICE
+        Betrayal betrayal = betrayals.isEmpty() ? null : betrayals.get(agent);
+        if (betrayal != null
+                && now() - Math.max(betrayal.at(), agent.machine().inTouchSince()) > TIME_TO_NOTICE
                 && !agent.wouldServe().isEmpty()) {
             throw broken(agent.machine() + " still serves, long after the roster went backwards");
         }

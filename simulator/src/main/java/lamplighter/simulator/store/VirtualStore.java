@@ -67,6 +67,11 @@ public final class VirtualStore {
         uselessFor(length);
     }
 
+    /** Until when it answers nobody. */
+    public long awayUntil() {
+        return awayUntil;
+    }
+
     /** When the last outage, or a spell as bad as one, ended or will end. */
     public long backSince() {
         return uselessUntil;
