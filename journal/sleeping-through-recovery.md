@@ -17,7 +17,8 @@ An old copy does the same to the slots that were opened after it was made.
 | Tell from the reply that the put created the key | | S3's reply does not say. |
 | Read the roster after every commit | Twice the requests and the latency, on every store | No |
 | Rest the confirmation on the box's beat | | A lost beat is created again too, and `recover` does not know its name. |
-| Read the roster only when the store's stamp shows that the box has been away | None as a rule | Chosen |
+| Read the roster only when the store's stamp shows that the box has been away | None as a rule | Built first, and not enough |
+| Also read it after every commit, but only on a store whose `If-Match` creates | There, one get per commit. Elsewhere three requests per incarnation, at its first commit. | Chosen |
 
 ## The decision
 
@@ -36,14 +37,26 @@ Four of the five incidents in `SleptThroughRecoveryTest` failed before the chang
 `CommitsKept` now also fails a commit that is confirmed in an unopened slot, and a slot that opens with state. It lets an unopened slot's state be cleared.
 
 Seeds 12,000,001 to 12,015,000 had no failure. Another 20,000 ran with `If-Match` always creating, and with `EMPTY_DISK_WHILE_SUSPENDED` among at most five
-kinds of fault. None failed `CommitsKept`. Three failed other checkers, which are stricter there than the promises:
+kinds of fault. None failed `CommitsKept`. Three failed other checkers:
 
 - Twice, an emptied disk was replaced by a current copy before the store came back. No box could see damage, but `DamageStopsServing` expected them to stop.
+  A reviewer judged the checker wrong. It now forgives a repair made within the same outage.
 - Once, `OnlySealedLeave` saw a sealed joiner return. It had slept through its admission, its seal and the loss with its clock stopped, and held nothing.
+  We took this for a strict checker too, but rule 5 forbids it. A joiner now ends when the floor rises.
+
+The reviewer also showed that the new allowance hid a lost commit, by planting a `recover` that leaves a used slot unopened. It now covers
+only a binding that a late write made again.
+
+## The stamp was not enough
+
+We had listed, as a remote case, a step back of the store's clock that matches the sleep. The next campaign found it within 60,000 seeds
+(13016523 at 1d9d58f: asleep 45 s, a step of 31 s). Rule 11 says that data is fenced without clocks, and the stamp is a clock.
+
+Only a store whose `If-Match` creates can take a write for a lost slot. So a box finds out which kind it has, with one put that no sound store
+accepts, and assumes the worse until it knows. That also ends the seconds after a loss in which commits were confirmed. The stamp stays, for old copies.
 
 ## What is left
 
-- If the store's clock steps back by the length of the sleep, give or take 18 s, the box does not see that it was away.
-- In the seconds before a box notices the loss, it confirms commits. `recover` keeps them unless their slot lies beyond a wide gap, which it takes for a stray.
 - An open slot that an old copy left just as the sleeper knew it takes the sleeper's write until the heir claims it. That commit is
   not confirmed, but stays, as any unknown one may. If the copy's catalog lacks its app, an app later given that name and that slot starts with it.
+  On a sound store, a matching step of its clock would also let that commit be confirmed.

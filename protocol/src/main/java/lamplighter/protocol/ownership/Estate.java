@@ -23,6 +23,8 @@ interface Estate {
 
     SlotReads reads();
 
+    Receipts receipts();
+
     boolean leaseRunning();
 
     /** Whether this box is the slot's heir, and is taking slots. */

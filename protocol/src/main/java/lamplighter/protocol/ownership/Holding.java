@@ -177,12 +177,7 @@ public final class Holding implements Tenure {
             switch (outcome) {
                 case Pursuit.Landed landed -> {
                     estate.reads().wrote(next);
-                    if (estate.follower().mayHaveMissedRecovery(landed.now())) {
-                        // Where If-Match creates a missing key, it may have landed in a slot that no longer exists.
-                        estate.follower().refresh(() -> saved(next, landed.tag()));
-                    } else {
-                        saved(next, landed.tag());
-                    }
+                    estate.receipts().check(landed, () -> saved(next, landed.tag()));
                 }
                 case Pursuit.Lost lost -> {
                     commits.putBack(lost.mayHaveLanded());

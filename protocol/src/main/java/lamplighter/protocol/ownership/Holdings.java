@@ -39,6 +39,7 @@ public final class Holdings {
     private final Host host;
     private final Turns turns;
     private final SlotReads reads;
+    private final Receipts receipts;
     private final Estate estate = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private final ConcurrentMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
@@ -63,6 +64,7 @@ public final class Holdings {
         reconciled = known;
         turns = new Turns(context, host::leaseRunning);
         reads = new SlotReads(context, follower);
+        receipts = new Receipts(context, follower);
     }
 
     /** Any thread may ask. */
@@ -202,6 +204,11 @@ public final class Holdings {
         @Override
         public SlotReads reads() {
             return reads;
+        }
+
+        @Override
+        public Receipts receipts() {
+            return receipts;
         }
 
         @Override

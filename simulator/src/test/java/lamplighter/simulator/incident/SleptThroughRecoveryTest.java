@@ -70,15 +70,28 @@ class SleptThroughRecoveryTest extends Incident {
     }
 
     @Test
-    void aCommitThatLandsBetweenTheLossAndTheRecoveryIsKept() {
+    void norWhenTheStoresClockStepsBackByTheLengthOfTheSleep() {
+        long saved = count(Tenure.Commit.SAVED);
+        yard.world()
+                .timeline()
+                .after(seconds(SLEEP - 1), () -> yard.store().shelf().stepClock(seconds(-SLEEP)));
+
+        sleepThroughRecoveryOf(Map.of());
+
+        assertThat(ledger.binding(0).states()).containsKey(SHOP);
+        assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
+    }
+
+    @Test
+    void aCommitThatLandsBetweenTheLossAndTheRecoveryIsKeptButNotConfirmed() {
         sleeper.uplink().delayRequests("get roster", seconds(2), seconds(2));
         yard.store().shelf().restore(Map.of());
         long saved = count(Tenure.Commit.SAVED);
         post();
-        assertThat(count(Tenure.Commit.SAVED)).isGreaterThan(saved);
         Binding remade = ledger.binding(0);
 
         recover();
+        assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
         complete(yard.operator().add(List.of(new Assignment(SHOP, SHOP)), false));
 
         assertThat(shop().states().get(SHOP)).isEqualTo(remade.states().get(SHOP));
