@@ -67,7 +67,7 @@ public final class Catalog {
         return rows.stream().filter(row -> !hasLiveRow(row.hostname())).toList();
     }
 
-    private boolean hasLiveRow(String hostname) {
+    public boolean hasLiveRow(String hostname) {
         int number = PageRef.ofName(hostname);
         Page page = page(number);
         Row stored = page == null ? null : page.live(hostname);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param floor the hostname is served only at generations above this
  * @param version the catalog version that wrote this row
  * @param movingTo on a tombstone: the app that gets the hostname once this slot is fenced. It counts only while the
- *     hostname has no live row.
+ *     hostname has no live row. If it is the row's own app, the hostname is arriving from a wildcard or is one.
  */
 public record Row(
         String hostname,
@@ -47,6 +47,11 @@ public record Row(
 
     public boolean isMoving() {
         return movingTo != null;
+    }
+
+    /** Whether it holds the hostname's requests for its own app, while other rows' slots are fenced. */
+    public boolean isArriving() {
+        return app.equals(movingTo);
     }
 
     public boolean isLive() {

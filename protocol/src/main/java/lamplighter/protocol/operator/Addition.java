@@ -1,18 +1,16 @@
 package lamplighter.protocol.operator;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -26,18 +24,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The tombstone of a hostname that is taken names the app that it is going to. So edges hold its requests meanwhile,
  * and anybody can finish the move.
+ *
+ * <p>An exact name's past includes that of the wildcard over it, and a wildcard's includes the removed names beneath it.
+ * A name that a live wildcard serves has no row to take, so it is held by a tombstone in the app that it is going to.
  */
 final class Addition {
-    private final Context context;
     private final CatalogWriter writer;
     private final List<Assignment> assignments;
     private final Mode mode;
     private final Progress progress;
     private final Set<String> names = new HashSet<>();
     private final Set<String> moved = new HashSet<>();
+    private final Fences fences;
 
-    /** For each fenced tombstone, the last generation that may have served its hostname. */
-    private final Map<Row, Long> fenced = new HashMap<>();
+    /** How many assignments were due when some began to arrive. An edge may finish those for us. */
+    private int begun;
 
     enum Mode {
         ADD,
@@ -47,27 +48,45 @@ final class Addition {
         FINISH
     }
 
-    /** Either the tombstones that must be fenced first, or none and the result. */
-    private record Round(List<Row> unfenced, List<String> taken, int added) {}
+    /**
+     * Either the tombstones that must be fenced first, or none and the result.
+     *
+     * @param unserved tombstones that this round made for arrivals
+     */
+    private record Round(Set<Row> unfenced, List<String> taken, List<Row> unserved, int added) {}
 
     Addition(Context context, CatalogWriter writer, List<Assignment> assignments, Mode mode, Progress progress) {
-        this.context = context;
         this.writer = writer;
         this.assignments = assignments;
         this.mode = mode;
         this.progress = progress;
+        fences = new Fences(context, progress);
         for (Assignment assignment : assignments) {
-            names.add(assignment.hostname());
+            Draft.include(names, assignment.hostname());
             names.add(assignment.appOrDefault());
+            if (Hostname.isWildcard(assignment.hostname())) {
+                names.add(Draft.beneath(assignment.hostname()));
+            }
         }
+    }
+
+    /** Finishes the moves that these tombstones name, unless they have ended. */
+    static Addition finishing(Context context, CatalogWriter writer, List<Row> moving) {
+        List<Assignment> moves = moving.stream()
+                .map(row -> new Assignment(row.hostname(), row.movingTo()))
+                .toList();
+        return new Addition(context, writer, moves, Mode.FINISH, Progress.NONE);
     }
 
     CompletableFuture<HostChanges.Added> run() {
         return writer.edit(names, progress, this::round).thenCompose(round -> {
             moved.addAll(round.taken());
+            round.unserved().forEach(fences::waive);
+            begun = Math.max(begun, round.unserved().isEmpty() ? 0 : round.added());
             return round.unfenced().isEmpty()
-                    ? completedFuture(result(round.added(), moved.size()))
-                    : fence(round.unfenced()).thenCompose(_ -> run());
+                    ? completedFuture(result(Math.max(begun, round.added()), moved.size()))
+                    : fences.fence(fences.lacking(List.copyOf(round.unfenced())))
+                            .thenCompose(_ -> run());
         });
     }
 
@@ -87,28 +106,67 @@ final class Addition {
 
     private Round round(Draft draft) {
         List<Assignment> due = due(draft);
-        var taken = new ArrayList<String>();
-        var unfenced = new ArrayList<Row>();
-        for (Assignment assignment : due) {
-            Row live = draft.live(assignment.hostname());
-            if (live != null) {
-                draft.beginMove(live, assignment.appOrDefault());
-                taken.add(assignment.hostname());
-            }
-            draft.rowsOf(assignment.hostname()).stream()
-                    .filter(tombstone -> !fenced.containsKey(tombstone))
-                    .forEach(unfenced::add);
-        }
-        if (unfenced.isEmpty()) {
-            for (Assignment assignment : due) {
-                long floor = draft.rowsOf(assignment.hostname()).stream()
-                        .mapToLong(tombstone -> Math.max(tombstone.floor(), requireNonNull(fenced.get(tombstone))))
-                        .max()
-                        .orElse(0);
-                draft.add(assignment.hostname(), assignment.appOrDefault(), floor);
+        Map<String, List<Row>> beneath =
+                due.stream().anyMatch(a -> Hostname.isWildcard(a.hostname())) ? draft.removedByWildcard() : Map.of();
+        var round = new Round(new HashSet<>(), new ArrayList<>(), new ArrayList<>(), due.size());
+        long[] floors = new long[due.size()];
+        for (int i = 0; i < floors.length; i++) {
+            Assignment assignment = due.get(i);
+            List<Row> covered = beneath.getOrDefault(assignment.hostname(), List.of());
+            take(draft, assignment, covered, round);
+            List<Row> past = past(draft, assignment, covered);
+            round.unfenced().addAll(fences.lacking(past));
+            if (round.unfenced().isEmpty()) {
+                Row wildcard = draft.wildcardOver(assignment.hostname());
+                floors[i] = Math.max(fences.floor(past), wildcard == null ? 0 : wildcard.floor());
             }
         }
-        return new Round(unfenced, taken, due.size());
+        for (int i = 0; i < floors.length && round.unfenced().isEmpty(); i++) {
+            draft.add(due.get(i).hostname(), due.get(i).appOrDefault(), floors[i]);
+        }
+        return round;
+    }
+
+    /** Ends whatever would go on adding to the hostname's past while that is fenced. */
+    private void take(Draft draft, Assignment assignment, List<Row> covered, Round round) {
+        Row row = draft.current(assignment.hostname());
+        if (row != null && row.isLive()) {
+            draft.beginMove(row, assignment.appOrDefault());
+            round.taken().add(assignment.hostname());
+        } else if (row == null
+                && (rivalWildcard(draft, assignment) != null
+                        || !fences.lacking(covered).isEmpty())) {
+            Row unserved = draft.beginArrival(assignment.hostname(), assignment.appOrDefault());
+            if (unserved != null) {
+                round.unserved().add(unserved);
+            }
+        }
+    }
+
+    /** A tombstone for each place where a request for the hostname may have been served. */
+    private static List<Row> past(Draft draft, Assignment assignment, List<Row> covered) {
+        var past = new ArrayList<>(draft.rowsOf(assignment.hostname()));
+        past.addAll(covered);
+        Row held = draft.moving(assignment.hostname());
+        String wildcard = Hostname.wildcardOver(assignment.hostname());
+        if (wildcard == null || (held != null && !held.isArriving())) {
+            return past; // It comes from an exact row, whose floor allows for the wildcard.
+        }
+        Row rival = rivalWildcard(draft, assignment);
+        if (rival != null && held != null) {
+            past.add(new Row(wildcard, rival.app(), rival.slot(), 0, Row.Status.REMOVED, held.version()));
+        } else if (draft.live(wildcard) == null) {
+            past.addAll(draft.rowsOf(wildcard));
+        }
+        return past;
+    }
+
+    /** The live wildcard that would give the hostname to another app. */
+    private static @Nullable Row rivalWildcard(Draft draft, Assignment assignment) {
+        Row wildcard = draft.wildcardOver(assignment.hostname());
+        return wildcard != null && wildcard.isLive() && !wildcard.app().equals(assignment.appOrDefault())
+                ? wildcard
+                : null;
     }
 
     /** The assignments that are not yet true. Throws if any of them may not be made. */
@@ -153,14 +211,5 @@ final class Addition {
                     .formatted(app, app);
         }
         return null;
-    }
-
-    private CompletableFuture<Void> fence(List<Row> tombstones) {
-        var versions = new TreeMap<Integer, Long>();
-        tombstones.forEach(row -> versions.merge(row.slot(), row.version(), Math::max));
-        return Session.once(
-                        context,
-                        session -> session.roster().thenCompose(_ -> new Orders(session, progress).fence(versions)))
-                .thenAccept(last -> tombstones.forEach(row -> fenced.put(row, requireNonNull(last.get(row.slot())))));
     }
 }

@@ -21,28 +21,31 @@ import lamplighter.protocol.ownership.Binding;
  * for it by name, and the deletion can be repeated.
  */
 record AppDeletion(Context context, CatalogWriter writer, String app) {
-    private record Removal(List<Row> rows, int hostnames) {}
-
     /** Completes with the number of hostnames that were taken from the app. */
     CompletableFuture<Integer> run() {
-        return writer.edit(List.of(app), Progress.NONE, this::remove).thenCompose(removal -> {
-            List<Row> rows = removal.rows();
-            return rows.isEmpty()
-                    ? completedFuture(0)
-                    : Session.once(context, session -> purge(session, rows))
-                            .thenCompose(
-                                    _ -> writer.edit(List.of(app), Progress.NONE, draft -> finish(draft, removal)));
-        });
+        return run(0);
     }
 
-    private Removal remove(Draft draft) {
-        List<Row> rows = draft.rowsOfApp(app);
-        if (rows.isEmpty()) {
-            throw new OperatorException(OperatorException.Kind.NOT_FOUND, "there is no app " + app);
-        }
-        List<Row> live = rows.stream().filter(Row::isLive).toList();
-        live.forEach(row -> draft.mark(row, Row.Status.REMOVED));
-        return new Removal(undeleted(draft.rowsOfApp(app)), live.size());
+    private CompletableFuture<Integer> run(int taken) {
+        return writer.edit(List.of(app), Progress.NONE, draft -> draft.rowsOfApp(app))
+                .thenCompose(all -> {
+                    if (all.isEmpty() && taken == 0) {
+                        throw new OperatorException(OperatorException.Kind.NOT_FOUND, "there is no app " + app);
+                    }
+                    List<String> live =
+                            all.stream().filter(Row::isLive).map(Row::hostname).toList();
+                    if (!live.isEmpty()) {
+                        return new Removal(context, writer, live, app, Progress.NONE)
+                                .run()
+                                .thenCompose(more -> run(taken + more));
+                    }
+                    List<Row> rows = undeleted(all);
+                    return rows.isEmpty()
+                            ? completedFuture(taken)
+                            : Session.once(context, session -> purge(session, rows))
+                                    .thenCompose(_ -> writer.edit(
+                                            List.of(app), Progress.NONE, draft -> finish(draft, rows, taken)));
+                });
     }
 
     /**
@@ -70,16 +73,16 @@ record AppDeletion(Context context, CatalogWriter writer, String app) {
                         }));
     }
 
-    private int finish(Draft draft, Removal removal) {
+    private int finish(Draft draft, List<Row> purged, int taken) {
         List<Row> rows = undeleted(draft.rowsOfApp(app));
-        if (!rows.isEmpty() && !Set.copyOf(rows).equals(Set.copyOf(removal.rows()))) {
+        if (!rows.isEmpty() && !Set.copyOf(rows).equals(Set.copyOf(purged))) {
             throw new OperatorException(
                     OperatorException.Kind.CONFLICT,
                     "app %s was given a hostname while it was being deleted; see 'lamplighter apps show %s'"
                             .formatted(app, app));
         }
         rows.forEach(row -> draft.mark(row, Row.Status.DELETED));
-        return removal.hostnames();
+        return taken;
     }
 
     private static List<Row> undeleted(List<Row> rows) {

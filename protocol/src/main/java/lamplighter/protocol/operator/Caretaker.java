@@ -18,6 +18,9 @@ public final class Caretaker {
     /** A move that is seen at two looks in a row was abandoned. */
     private static final Duration LOOK_FOR_MOVES = Duration.ofSeconds(3);
 
+    /** A large import under a wildcard is slow enough to look abandoned, and too much for an edge's one commit. */
+    private static final int MOVES_AT_ONCE = 10_000;
+
     private static final Duration COUNT_TOMBSTONES = Duration.ofMinutes(5);
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(30);
 
@@ -43,10 +46,11 @@ public final class Caretaker {
 
     private void lookForMoves(Set<Row> before) {
         List<Row> moving = catalog.damage() == null ? catalog.moving() : List.of();
-        List<Row> abandoned = moving.stream().filter(before::contains).toList();
+        List<Row> abandoned =
+                moving.stream().filter(before::contains).limit(MOVES_AT_ONCE).toList();
         then(
                 abandoned.isEmpty() ? Futures.done() : changes.finishMoves(abandoned),
-                "finish an interrupted 'hosts add --replace'",
+                "finish the interrupted move of a hostname",
                 LOOK_FOR_MOVES,
                 () -> lookForMoves(Set.copyOf(moving)));
     }

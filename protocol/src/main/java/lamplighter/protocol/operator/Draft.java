@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog as a batch of edits sees and changes it. It answers only for the names that it was made with. */
 final class Draft {
+    /** No hostname or app starts with this. */
+    private static final String BENEATH = "?";
+
     private final long version;
     private final Map<String, List<Row>> byHostname = new LinkedHashMap<>();
     private final Map<String, App> apps = new HashMap<>();
@@ -36,13 +40,16 @@ final class Draft {
         }
     }
 
-    /** @param names hostnames and apps, whose pages the catalog must have */
+    /** @param names hostnames, apps and {@link #beneath}, whose pages the catalog must have */
     Draft(Catalog catalog, Set<String> names) {
         CatalogHead head = catalog.head();
         version = head.version() + 1;
+        boolean searches = searches(names);
         pagesOf(names)
                 .forEach(page -> catalog.rowsIn(page)
-                        .filter(row -> names.contains(row.hostname()) || names.contains(row.app()))
+                        .filter(row -> names.contains(row.hostname())
+                                || names.contains(row.app())
+                                || (searches && isRemovedBeneath(names, row, catalog)))
                         .forEach(this::put));
         slotLimit = head.slotLimit();
         appCount = head.apps();
@@ -50,7 +57,44 @@ final class Draft {
     }
 
     static IntStream pagesOf(Set<String> names) {
-        return names.stream().mapToInt(PageRef::ofName).distinct().sorted();
+        return searches(names)
+                ? PageRef.namePages()
+                : names.stream().mapToInt(PageRef::ofName).distinct().sorted();
+    }
+
+    /** Adds the hostname to an edit's names, with the wildcard that would cover it. */
+    static void include(Set<String> names, String hostname) {
+        names.add(hostname);
+        String wildcard = Hostname.wildcardOver(hostname);
+        if (wildcard != null) {
+            names.add(wildcard);
+        }
+    }
+
+    /** A name that stands for the removed hostnames that the wildcard covers. Finding them reads every name page. */
+    static String beneath(String wildcard) {
+        return BENEATH + wildcard;
+    }
+
+    private static boolean searches(Set<String> names) {
+        return names.stream().anyMatch(name -> name.startsWith(BENEATH));
+    }
+
+    private static boolean isRemovedBeneath(Set<String> names, Row row, Catalog catalog) {
+        String wildcard = row.isLive() ? null : Hostname.wildcardOver(row.hostname());
+        return wildcard != null && names.contains(beneath(wildcard)) && !catalog.hasLiveRow(row.hostname());
+    }
+
+    /** The tombstones of hostnames that are neither live nor moving, by the wildcard that would cover them. */
+    Map<String, List<Row>> removedByWildcard() {
+        var removed = new HashMap<String, List<Row>>();
+        byHostname.forEach((hostname, rows) -> {
+            String wildcard = current(hostname) == null ? Hostname.wildcardOver(hostname) : null;
+            if (wildcard != null) {
+                removed.computeIfAbsent(wildcard, _ -> new ArrayList<>()).addAll(rows);
+            }
+        });
+        return removed;
     }
 
     List<Row> rowsOf(String hostname) {
@@ -70,6 +114,20 @@ final class Draft {
                 : rowsOf(hostname).stream().filter(Row::isMoving).findAny().orElse(null);
     }
 
+    /** The live or moving row. */
+    @Nullable
+    Row current(String hostname) {
+        Row live = live(hostname);
+        return live != null ? live : moving(hostname);
+    }
+
+    /** The live or moving row of the wildcard that covers the hostname. */
+    @Nullable
+    Row wildcardOver(String hostname) {
+        String wildcard = Hostname.wildcardOver(hostname);
+        return wildcard == null ? null : current(wildcard);
+    }
+
     List<Row> rowsOfApp(String app) {
         return rows().filter(row -> row.app().equals(app)).toList();
     }
@@ -81,12 +139,31 @@ final class Draft {
     }
 
     void add(String hostname, String appName, long floor) {
-        App app = apps.get(appName);
-        int slot = app != null ? app.slot : (int) (appCount++ % slotLimit);
+        int slot = slotOf(appName);
         Horizon horizon = Horizon.in(rowsOf(Horizon.REACHED));
         long forgotten = horizon == null || slot < horizon.slots() ? 0 : horizon.generation();
         endMove(hostname);
         put(new Row(hostname, appName, slot, Math.max(floor, forgotten), Row.Status.LIVE, version));
+    }
+
+    void raiseFloor(Row live, long floor) {
+        if (floor > live.floor()) {
+            put(new Row(live.hostname(), live.app(), live.slot(), floor, Row.Status.LIVE, version));
+        }
+    }
+
+    /** Has edges hold a hostname that is neither live nor moving. Returns its row if the app never had it, or else null. */
+    @Nullable
+    Row beginArrival(String hostname, String app) {
+        Row past = rowsOf(hostname).stream()
+                .filter(row -> row.app().equals(app))
+                .findAny()
+                .orElse(null);
+        Row arriving = past != null
+                ? past.withMovingTo(app, version)
+                : new Row(hostname, app, slotOf(app), 0, Row.Status.REMOVED, version, app);
+        put(arriving);
+        return past == null ? arriving : null;
     }
 
     void beginMove(Row live, String toApp) {
@@ -149,6 +226,12 @@ final class Draft {
         return new Revision.Totals(slotLimit, appCount, liveCount);
     }
 
+    /** A new app takes the next slot in turn. */
+    private int slotOf(String appName) {
+        App app = apps.get(appName);
+        return app != null ? app.slot : (int) (appCount++ % slotLimit);
+    }
+
     private Stream<Row> rows() {
         return byHostname.values().stream().flatMap(List::stream);
     }
@@ -172,7 +255,7 @@ final class Draft {
         if (row.isLive()) {
             app.live += step;
             liveCount += step;
-        } else if (row.status() == Row.Status.REMOVED) {
+        } else if (row.status() == Row.Status.REMOVED && !row.isArriving()) {
             app.removed += step;
         }
     }

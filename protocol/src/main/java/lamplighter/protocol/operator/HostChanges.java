@@ -46,10 +46,7 @@ public final class HostChanges {
 
     /** Finishes the moves that these tombstones name, unless they have ended. */
     CompletableFuture<Added> finishMoves(List<Row> moving) {
-        List<Assignment> moves = moving.stream()
-                .map(row -> new Assignment(row.hostname(), row.movingTo()))
-                .toList();
-        return new Addition(context, writer, moves, Addition.Mode.FINISH, Progress.NONE).run();
+        return Addition.finishing(context, writer, moving).run();
     }
 
     /**
@@ -66,27 +63,7 @@ public final class HostChanges {
      * the catalog does not know is most likely misspelt, and refuses them all with {@code NOT_FOUND}.
      */
     public CompletableFuture<Integer> remove(List<String> hostnames, Progress progress) {
-        return writer.edit(hostnames, progress, draft -> {
-            var unknown = hostnames.stream()
-                    .filter(hostname -> draft.rowsOf(hostname).isEmpty())
-                    .map(hostname -> new OperatorException.Problem(hostname, "there is no hostname " + hostname))
-                    .toList();
-            if (!unknown.isEmpty()) {
-                throw new OperatorException(OperatorException.Kind.NOT_FOUND, unknown);
-            }
-            int removed = 0;
-            for (String hostname : hostnames) {
-                Row live = draft.live(hostname);
-                if (live != null) {
-                    draft.mark(live, Row.Status.REMOVED);
-                    removed++;
-                } else if (draft.moving(hostname) != null) {
-                    removed++;
-                }
-                draft.endMove(hostname);
-            }
-            return removed;
-        });
+        return new Removal(context, writer, hostnames, null, progress).run();
     }
 
     /** Removes the app's hostnames and its state, and completes with how many hostnames it had. */

@@ -2,6 +2,7 @@ package lamplighter.simulator.check;
 
 import java.util.HashMap;
 import java.util.Map;
+import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.routing.Decision;
@@ -9,6 +10,7 @@ import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.Yard;
 import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
 
 /**
  * No request goes to the wrong box (rules 10, 12 and 13). An edge forwards only to an incarnation whose claim landed,
@@ -52,9 +54,15 @@ final class RightBox extends Checker {
     @Override
     public void admitted(Agent agent, Decision.Forward route) {
         Row row = ledger.catalog().row(route.hostname());
-        if (row != null && (!row.app().equals(route.app()) || row.slot() != route.slot()) && !isExcused(agent)) {
+        String over = row == null || row.isLive() ? null : Hostname.wildcardOver(route.hostname());
+        Row wildcard = over == null ? null : ledger.catalog().row(over);
+        if (row != null && !leadsTo(row, route) && !leadsTo(wildcard, route) && !isExcused(agent)) {
             throw broken("%s gave a request for %s to %s, but the catalog has %s"
                     .formatted(agent.machine(), route.hostname(), route.app(), row));
         }
+    }
+
+    private static boolean leadsTo(@Nullable Row row, Decision.Forward route) {
+        return row != null && row.app().equals(route.app()) && row.slot() == route.slot();
     }
 }

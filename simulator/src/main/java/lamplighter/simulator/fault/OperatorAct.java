@@ -1,7 +1,10 @@
 package lamplighter.simulator.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.stream.IntStream;
+import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.operator.Assignment;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.Machine;
@@ -24,6 +27,8 @@ public enum OperatorAct implements Fault {
     DELETE_APP,
     /** A hostname loses its app, its tombstones are collected, and it comes back in another slot. */
     COLLECT,
+    /** A wildcard over every hostname comes, moves or goes, and a name passes to it and back. */
+    WILDCARD,
     /** On a bucket that has no damage. */
     NEEDLESS_RECOVER;
 
@@ -73,6 +78,18 @@ public enum OperatorAct implements Fault {
                         dice.seconds(3, 60),
                         () -> assign(
                                 storm, hostname, dice.nextBoolean() ? contested(storm) : "new-" + dice.nextInt(1000)));
+            }
+            case WILDCARD -> {
+                String hostname = contested(storm);
+                String wildcard = requireNonNull(Hostname.wildcardOver(hostname));
+                storm.during(
+                        dice.seconds(0.1, 10),
+                        () -> assign(storm, wildcard, dice.nextBoolean() ? contested(storm) : "wild"));
+                storm.during(dice.seconds(0.1, 20), () -> meddle(storm, operator.remove(List.of(hostname))));
+                storm.during(dice.seconds(10, 60), () -> assign(storm, hostname, contested(storm)));
+                if (dice.nextBoolean()) {
+                    storm.during(dice.seconds(5, 60), () -> meddle(storm, operator.remove(List.of(wildcard))));
+                }
             }
             case NEEDLESS_RECOVER -> operator.recover(command -> meddle(storm, command));
         }
