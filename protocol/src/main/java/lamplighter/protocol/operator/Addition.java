@@ -113,6 +113,9 @@ final class Addition {
         for (int i = 0; i < floors.length; i++) {
             Assignment assignment = due.get(i);
             List<Row> covered = beneath.getOrDefault(assignment.hostname(), List.of());
+            if (covered.isEmpty() && !draft.knows(assignment.hostname())) {
+                continue; // Most of a large import has no past.
+            }
             take(draft, assignment, covered, round);
             List<Row> past = past(draft, assignment, covered);
             round.unfenced().addAll(fences.lacking(past));

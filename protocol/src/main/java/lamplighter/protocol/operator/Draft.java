@@ -114,6 +114,11 @@ final class Draft {
                 : rowsOf(hostname).stream().filter(Row::isMoving).findAny().orElse(null);
     }
 
+    /** Whether there is any row of the hostname, or of the wildcard over it. */
+    boolean knows(String hostname) {
+        return byHostname.containsKey(hostname) || byHostname.containsKey(Hostname.wildcardOver(hostname));
+    }
+
     /** The live or moving row. */
     @Nullable
     Row current(String hostname) {
