@@ -88,6 +88,41 @@ unknown, or worse, went to a wildcard's app. The tombstone now names the heir, a
 skips. Edges hold on it, and finish a move that has stood for two looks. Letting edges fall back to the old app after a timeout
 would need no writer, but a slow operator could then commit a floor below the generation that they had used.
 
+## Between a wildcard and an exact name
+
+A name answered at generation 7 through `*.w.test`, at 1 once it was added, and fell from 11 to 7 once it was removed. Nothing
+fenced the old slot either, so an edge with an older catalog still reached the old app while another reached the new one. With
+wildcards among the operator's acts, `GenerationsRise` failed 14 of 300 seeds. Each direction is now a move, with no new field:
+
+| change | what holds the name | what is fenced | what gets the floor |
+|---|---|---|---|
+| Add a name | A tombstone in its new app, which names that same app as heir | The wildcard's slot, or its tombstones' | The name's row |
+| Remove a name | Its tombstone, with the wildcard's app as heir | The name's slot | The wildcard's row |
+| Add a wildcard | A tombstone in its new app, if there is anything to fence | The tombstones beneath it, found in every name page | The wildcard's row |
+
+A removal under a wildcard that is moving finishes that move first. Otherwise a stream of removals would keep giving it tombstones
+to fence. These were weighed, and not built:
+
+| option | why not |
+|---|---|
+| A tombstone in the wildcard's app for each name | All of an app's rows are in one page, and a million of these would be about its limit of 64 MB. |
+| Take the wildcard itself, and add it again with the name | An import stays one large commit, but every name under the wildcard waits for it, and additions undo each other's fences. |
+| Fence the next version before committing it | An operator that dies leaves the slot shut until somebody else changes the catalog. |
+| A new kind of heir that means "the wildcard" | An edge of 0.2.0 would finish the move by making an app of that name. |
+
+Measured on loopback, on two to four cores of a shared machine. Single runs unless a range is given.
+
+| | before | after |
+|---|---|---|
+| Import of a million, reference store, no wildcard (2 runs each) | 18 to 22 s, 0.86 GB | 18 to 21 s, 0.68 GB |
+| The same under a live wildcard | 20 s, 0.86 GB | 57 s, 1.9 GB |
+| Adding a wildcard beside a million names | 0.7 s | 1.5 s |
+
+With three boxes, two edges and a store without latency, the import under a wildcard took 66 s. A request for one of its names was
+held for 25 s and refused; one for another name under the wildcard waited 5.6 s. An edge finishes at most 10,000 moves at a time,
+since such an import looks abandoned. On that store, 400 `PUT`s in about 17 s under a wildcard took 0.27 s at the median and handed its
+slot over about 170 times; no request to it failed, and the slowest took 0.7 s.
+
 ## Collecting tombstones
 
 A tombstone does two jobs: it says which slot to fence against stale edges, and how high to start. Whatever forgets it must do both
@@ -107,8 +142,8 @@ to the demo app failed, the slowest took 0.18 s, and the slowest `PUT` of a host
 
 ## What is left
 
-- A name's generation does not carry over between a wildcard and its exact entry. That would take a handover of the wildcard's app
-  for each name that is added or removed under it.
+- Each commit that adds a name under a live wildcard hands the wildcard's slot over, even if no request ever named it. A generation is
+  a slot's, so nothing smaller can be fenced.
 - With `slots` above 16,384, a slot opened after a collection is protected only by the writer's floor, which the first release does not set.
 - The last 512 to 2,048 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
 - The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.

@@ -225,6 +225,8 @@ class OwnershipCounterexamplesTest extends Incident {
         allBut(box).forEach(other -> other.uplink().delayRequests("get apps/", FOR_GOOD, seconds(21)));
         box.uplink().delayRequests("get roster", FOR_GOOD, seconds(19));
         box.uplink().delayRequests("put beats/", FOR_GOOD, seconds(19));
+        // Its app may commit as it wakes, which would show it the order before any request arrives.
+        box.uplink().delayRequests("get apps/", seconds(0.8), seconds(15.5));
         box.suspend(seconds(15));
         runUntil(() -> !isMember(life));
         complete(yard.operator().deleteApp(SHOP));
