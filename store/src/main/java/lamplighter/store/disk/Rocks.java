@@ -18,7 +18,12 @@ record Rocks(RocksDB db, Options options, Cache cache) implements AutoCloseable 
     private static final long WRITE_BUFFER_BYTES = 8L << 20;
 
     private static final int WRITE_BUFFERS = 4;
-    private static final long CACHE_BYTES = 32L << 20;
+
+    /**
+     * Blocks of files that a compaction has deleted stay until they are pushed out, so any cache fills in the end: by
+     * 2 MB a minute at 600 boxes. A small one is soon full, and the kernel caches the files anyway.
+     */
+    private static final long CACHE_BYTES = 8L << 20;
 
     static Rocks open(Path directory) throws IOException, RocksDBException {
         loadLibrary();
