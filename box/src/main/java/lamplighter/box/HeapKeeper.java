@@ -8,7 +8,14 @@ import java.time.Duration;
  */
 final class HeapKeeper {
     private static final Duration PERIOD = Duration.ofSeconds(5);
-    private static final long SLACK_BYTES = 16 << 20;
+
+    /** What was live in a burst would otherwise set the mark for good, and the heap would never be given back. */
+    private static final long MOST_PERIODS_BETWEEN = Duration.ofMinutes(5).dividedBy(PERIOD);
+
+    /** With half of what is live, this covers the 6 MB young generation and keeps a warden inside its first 24 MB. */
+    private static final long SLACK_BYTES = 4 << 20;
+
+    private static final long LIVE_AT_START_BYTES = 8 << 20;
 
     private HeapKeeper() {}
 
@@ -19,16 +26,23 @@ final class HeapKeeper {
 
     private static void run() {
         try {
-            long live = SLACK_BYTES / 2;
+            long live = LIVE_AT_START_BYTES;
             while (true) {
-                Thread.sleep(PERIOD);
-                if (used() > 2 * live + SLACK_BYTES) {
-                    System.gc();
-                    live = used();
-                }
+                awaitGarbage(live);
+                System.gc();
+                live = used();
             }
         } catch (InterruptedException _) {
             // Nothing interrupts it but the end of the process.
+        }
+    }
+
+    private static void awaitGarbage(long live) throws InterruptedException {
+        for (int i = 0; i < MOST_PERIODS_BETWEEN; i++) {
+            Thread.sleep(PERIOD);
+            if (used() > live + live / 2 + SLACK_BYTES) {
+                return;
+            }
         }
     }
 

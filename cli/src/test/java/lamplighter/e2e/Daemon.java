@@ -36,6 +36,16 @@ public record Daemon(String name, Process process, String listen, String admin, 
         return send(to(admin, path));
     }
 
+    /** The sum of the samples in {@code /metrics} whose lines start that way. */
+    public double metric(String prefix) {
+        return admin("/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
     /** Asks this edge for the hostname until an app answers, and returns the app's JSON. */
     public JsonNode served(String hostname) {
         return served(hostname, _ -> true);

@@ -61,15 +61,6 @@ class EdgeIT {
         return send(method, edge.admin() + "/v1/hostnames/" + name, "Authorization", "Bearer " + TOKEN, body);
     }
 
-    private static double metric(Daemon edge, String prefix) {
-        return edge.admin("/metrics")
-                .body()
-                .lines()
-                .filter(line -> line.startsWith(prefix))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
-    }
-
     @Test
     void the256thEdgeServesAndTheNextSaysWhyItDoesNot() throws Exception {
         try (var cluster = Cluster.start(dir);
@@ -127,12 +118,12 @@ class EdgeIT {
 
     private static void unknownHostnamesCostNoBucketRequests(Daemon edge) {
         long began = System.nanoTime();
-        double before = metric(edge, "lamplighter_bucket_requests_total");
+        double before = edge.metric("lamplighter_bucket_requests_total");
         for (int i = 0; i < 500; i++) {
             assertThat(edge.request("GET", i + ".unknown.example", "/").statusCode())
                     .isEqualTo(404);
         }
-        double requests = metric(edge, "lamplighter_bucket_requests_total") - before;
+        double requests = edge.metric("lamplighter_bucket_requests_total") - before;
         long polls = 10 * (1 + Duration.ofNanos(System.nanoTime() - began).toSeconds());
         assertThat(before).isPositive();
         assertThat(requests).isLessThanOrEqualTo((double) polls);
@@ -187,8 +178,8 @@ class EdgeIT {
                 clients.add(
                         offer(edge.listen(), (head + framings.get(i % 2) + "b".repeat(1_000_000)).getBytes(US_ASCII)));
             }
-            await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 240);
-            assertThat(metric(edge, "lamplighter_edge_refusals_total{reason=\"overloaded\"}"))
+            await().atMost(Cluster.PATIENCE).until(() -> edge.metric("lamplighter_edge_held_requests") == 240);
+            assertThat(edge.metric("lamplighter_edge_refusals_total{reason=\"overloaded\"}"))
                     .isPositive();
             for (SocketChannel client : clients) {
                 client.close();
@@ -209,12 +200,12 @@ class EdgeIT {
             double halfThePeak = swell(idle) / 2;
             await().atMost(Duration.ofMinutes(3)).until(() -> {
                 browse(busy);
-                double committed = metric(idle, COMMITTED_HEAP);
+                double committed = idle.metric(COMMITTED_HEAP);
                 return committed <= 96 << 20 && committed < halfThePeak;
             });
             await().atMost(Duration.ofMinutes(3)).until(() -> {
                 browse(busy);
-                return metric(busy, COMMITTED_HEAP) <= 96 << 20;
+                return busy.metric(COMMITTED_HEAP) <= 96 << 20;
             });
         } finally {
             idle.powerOff();
@@ -232,8 +223,8 @@ class EdgeIT {
         for (int i = 0; i < 2000; i++) {
             clients.add(offer(edge.listen(), request));
         }
-        await().atMost(Cluster.PATIENCE).until(() -> metric(edge, "lamplighter_edge_held_requests") == 2000);
-        double peak = metric(edge, COMMITTED_HEAP);
+        await().atMost(Cluster.PATIENCE).until(() -> edge.metric("lamplighter_edge_held_requests") == 2000);
+        double peak = edge.metric(COMMITTED_HEAP);
         assertThat(peak).isGreaterThan(120e6);
         for (SocketChannel client : clients) {
             client.close();
