@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -26,7 +27,8 @@ final class Polling {
     /** Deaths during an outage are sealed soon after it, and must be known within 15 s of its end. */
     private static final Duration HURRIED = Duration.ofSeconds(4);
 
-    private static final Duration AFTER_OUTAGE = Duration.ofSeconds(15);
+    /** A strained bucket needs this long after an outage for the beats, and wardens seal nobody before then. */
+    private static final Duration BEATS_FIRST = Duration.ofSeconds(8);
 
     private final Scope scope;
     private final Context context;
@@ -36,6 +38,9 @@ final class Polling {
 
     private Scheduler.Timer next = Scheduler.Timer.NONE;
     private Duration eager = EAGER;
+    private LocalTick polledAt = LocalTick.LONG_AGO;
+    private long polledEpoch;
+    private LocalTick lastDeparture = LocalTick.LONG_AGO;
     private LocalTick lastOutage = LocalTick.LONG_AGO;
 
     Polling(Scope scope, RosterFollower follower, Supplier<Awaited> awaited, Runnable read) {
@@ -48,10 +53,12 @@ final class Polling {
 
     void poll() {
         LocalTick began = context.now();
+        polledAt = began;
         follower.refresh(scope.whileOpen(() -> {
             if (context.elapsed(began, HURRIED)) {
                 lastOutage = context.now();
             }
+            noteDepartures();
             schedule();
             read.run();
         }));
@@ -68,10 +75,39 @@ final class Polling {
         schedule();
     }
 
+    private void noteDepartures() {
+        Roster roster = follower.roster();
+        if (polledEpoch > 0
+                && !roster.departures().isEmpty()
+                && roster.departures().getLast().epoch() > polledEpoch) {
+            lastDeparture = context.now();
+        }
+        polledEpoch = roster.epoch();
+    }
+
     private void schedule() {
         next.cancel();
-        next = context.after(Spans.times(period(), context.random().nextDouble(0.9, 1)), this::poll);
+        LocalTick usual =
+                context.now().plus(Spans.times(period(), context.random().nextDouble(0.9, 1)));
+        next = context.at(beforeTheDeadline(usual), this::poll);
         eager = Spans.min(Timings.LONGEST_POLL, eager.multipliedBy(2));
+    }
+
+    /** In a brown-out, the deaths of an outage reach the roster only in the last seconds of the 15. */
+    private LocalTick beforeTheDeadline(LocalTick usual) {
+        LocalTick returned = context.climate().returnedAt();
+        if (context.elapsed(returned, Timings.KNOWN_AFTER_OUTAGE)
+                || !context.climate().strained(context.now())
+                || context.climate().choked()
+                || awaited.get() == Awaited.FIRST_ADMISSION) {
+            return usual;
+        }
+        Duration close = follower.roster().timings().closePoll();
+        LocalTick from = returned.plus(BEATS_FIRST);
+        return usual.orEarlier(
+                polledAt.isBefore(from)
+                        ? from.plus(Spans.times(close, context.random().nextDouble()))
+                        : polledAt.plus(close));
     }
 
     private Duration period() {
@@ -84,9 +120,14 @@ final class Polling {
             case READMISSION -> mayHurry ? Spans.min(eager, HURRIED) : HURRIED;
             case NEW_HEIRS -> Spans.min(eager, timings.rosterPoll());
             case NOTHING -> {
-                Duration usual =
-                        mayHurry && follower.roster().isUnplaced() ? timings.firstPoll() : timings.rosterPoll();
-                yield mayHurry && !context.elapsed(lastOutage, AFTER_OUTAGE) ? Spans.min(usual, HURRIED) : usual;
+                Duration placed = context.elapsed(lastDeparture, Timings.DETECTION_PROMISE)
+                                || context.climate().choked()
+                        ? timings.rosterPoll()
+                        : timings.waryPoll();
+                Duration usual = mayHurry && follower.roster().isUnplaced() ? timings.firstPoll() : placed;
+                yield mayHurry && !context.elapsed(lastOutage, Timings.KNOWN_AFTER_OUTAGE)
+                        ? Spans.min(usual, HURRIED)
+                        : usual;
             }
         };
     }

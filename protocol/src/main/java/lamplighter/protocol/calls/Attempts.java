@@ -8,6 +8,7 @@ import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one call until the bucket gives a verdict. A failure is retried after a jittered back-off; an attempt that
@@ -31,17 +32,29 @@ public final class Attempts<R> implements Scheduler.Timer {
         }
     }
 
+    private static final int REFUSALS_BEFORE_INSISTING = 2;
+    private static final int MOST_INSISTENT_COPIES = 12;
+
     private final Context context;
+    private final @Nullable Duration insistence;
     private final Urgency urgency;
     private final Consumer<Consumer<R>> call;
     private final Consumer<R> verdict;
     private Scheduler.Timer next = Scheduler.Timer.NONE;
     private int sent;
     private int failures;
+    private int refusals;
+    private int insistentCopies;
     private boolean stopped;
 
-    private Attempts(Context context, Urgency urgency, Consumer<Consumer<R>> call, Consumer<R> verdict) {
+    private Attempts(
+            Context context,
+            Urgency urgency,
+            @Nullable Duration insistence,
+            Consumer<Consumer<R>> call,
+            Consumer<R> verdict) {
         this.context = context;
+        this.insistence = insistence;
         this.urgency = urgency;
         this.call = call;
         this.verdict = verdict;
@@ -49,20 +62,27 @@ public final class Attempts<R> implements Scheduler.Timer {
 
     public static <R> Attempts<R> start(
             Context context, Urgency urgency, Consumer<Consumer<R>> call, Consumer<R> verdict) {
-        var attempts = new Attempts<>(context, urgency, call, verdict);
+        var attempts = new Attempts<>(context, urgency, null, call, verdict);
         attempts.send();
         return attempts;
     }
 
     /** Like {@link #start}, for a caller that wants the first verdict only, and none once it has cancelled. */
     static <R> Scheduler.Timer first(Context context, Consumer<Consumer<R>> call, Consumer<R> verdict) {
+        return first(context, null, call, verdict);
+    }
+
+    /** @param insistence the gap between copies once the call has been throttled twice, or null to back off as usual */
+    static <R> Scheduler.Timer first(
+            Context context, @Nullable Duration insistence, Consumer<Consumer<R>> call, Consumer<R> verdict) {
         boolean[] over = {false};
-        Attempts<R> attempts = start(context, Urgency.NORMAL, call, result -> {
+        var attempts = new Attempts<R>(context, Urgency.NORMAL, insistence, call, result -> {
             if (!over[0]) {
                 over[0] = true;
                 verdict.accept(result);
             }
         });
+        attempts.send();
         return () -> {
             over[0] = true;
             attempts.cancel();
@@ -83,12 +103,13 @@ public final class Attempts<R> implements Scheduler.Timer {
         Duration first = context.climate().resendAfter();
         Duration backedOff =
                 Spans.min(urgency.longestStall, Spans.times(first, Math.scalb(1.0, Math.min(attempt, 8) - 1)));
-        next = context.after(Spans.max(first, backedOff), this::send);
+        sendAfter(Spans.max(first, backedOff));
+        context.climate().asked(began);
         call.accept(result -> {
             if (result instanceof Failure failure) {
                 failed(failure, attempt);
             } else {
-                context.climate().answered(context.now().since(began));
+                context.climate().answered(context.now().since(began), context.now());
                 cancel();
                 verdict.accept(result);
             }
@@ -104,12 +125,30 @@ public final class Attempts<R> implements Scheduler.Timer {
             context.report(Event.BUCKET_REJECTED, "the bucket rejects this node's requests: " + failure.reason());
         }
         context.climate().failed(failure, context.now());
+        refusals += failure.kind() == Failure.Kind.THROTTLED ? 1 : 0;
         if (attempt == sent) {
             Duration longest =
                     failure.kind() == Failure.Kind.UNAVAILABLE ? urgency.longestWait : urgency.longestThrottledWait;
             double share = Math.min(1, Math.scalb(1.0, failures++ - 3));
-            next.cancel();
-            next = context.after(context.jitter(Spans.times(longest, share)), this::send);
+            sendAfter(context.jitter(Spans.times(longest, share)));
         }
+    }
+
+    private void sendAfter(Duration usual) {
+        next.cancel();
+        if (insistence != null && mayInsist()) {
+            next = context.after(Spans.min(usual, context.jitter(insistence)), () -> {
+                insistentCopies++;
+                send();
+            });
+        } else {
+            next = context.after(usual, this::send);
+        }
+    }
+
+    private boolean mayInsist() {
+        return refusals >= REFUSALS_BEFORE_INSISTING
+                && insistentCopies < MOST_INSISTENT_COPIES
+                && !context.climate().choked();
     }
 }

@@ -1,5 +1,6 @@
 package lamplighter.protocol.calls;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.DeleteResult;
@@ -18,6 +19,15 @@ public final class Reading {
 
     public static Scheduler.Timer get(Context context, String key, @Nullable ETag known, Consumer<GetResult> reply) {
         return Attempts.first(context, attempt -> context.bucket().get(key, known, attempt), reply);
+    }
+
+    /**
+     * As {@link #get}, for a read with a deadline. A throttle refuses at random, so with back-off one node in a large
+     * fleet always waits many times as long as the rest. The few that are refused twice send copies this far apart.
+     */
+    public static Scheduler.Timer insisting(
+            Context context, String key, @Nullable ETag known, Duration gap, Consumer<GetResult> reply) {
+        return Attempts.first(context, gap, attempt -> context.bucket().get(key, known, attempt), reply);
     }
 
     /** The object, or null if there is none. */

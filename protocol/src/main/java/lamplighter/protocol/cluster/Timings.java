@@ -21,7 +21,11 @@ public record Timings(Settings settings, int boxes) {
     public static final Duration WARDENS_SILENT = Duration.ofSeconds(8);
 
     public static final Duration LONGEST_POLL = Duration.ofSeconds(10);
-    private static final Duration DETECTION_PROMISE = Duration.ofSeconds(45);
+    /** Every box knows of a death this long after the last beat. */
+    public static final Duration DETECTION_PROMISE = Duration.ofSeconds(45);
+    /** Or this long after an outage, where that is later. */
+    public static final Duration KNOWN_AFTER_OUTAGE = Duration.ofSeconds(15);
+
     private static final Duration TIME_TO_SEAL_ALL = Duration.ofSeconds(5);
 
     /** Local clocks may run this much fast or slow, so two of them may differ by twice as much. */
@@ -30,7 +34,11 @@ public record Timings(Settings settings, int boxes) {
     private static final double BEATS_PER_LEASE = 4.5;
     private static final double BUDGET_SHARE_OF_BEATS = 0.36;
     private static final double BUDGET_SHARE_OF_POLLS = 0.03;
+    private static final double BUDGET_SHARE_OF_WARY_POLLS = 0.05;
     private static final double BUDGET_SHARE_OF_FIRST_POLLS = 0.1;
+    private static final double BUDGET_SHARE_OF_CLOSE_POLLS = 0.15;
+    private static final double BUDGET_SHARE_OF_INSISTENCE = 0.6;
+    private static final Duration LEAST_INSISTENCE = Duration.ofMillis(250);
     private static final double USABLE_BUDGET = 0.88;
 
     static {
@@ -78,9 +86,24 @@ public record Timings(Settings settings, int boxes) {
         return pollWithin(BUDGET_SHARE_OF_POLLS);
     }
 
+    /** The same, while boxes are leaving. Wardens may be among them, and a death is then declared late. */
+    public Duration waryPoll() {
+        return pollWithin(BUDGET_SHARE_OF_WARY_POLLS);
+    }
+
     /** The same, until slots are first placed. Edges may not be there yet to hint, and no app is committing. */
     public Duration firstPoll() {
         return pollWithin(BUDGET_SHARE_OF_FIRST_POLLS);
+    }
+
+    /** The same, as a deadline nears in a brown-out. Together with the beats it fits in a third of the budget. */
+    public Duration closePoll() {
+        return pollWithin(BUDGET_SHARE_OF_CLOSE_POLLS);
+    }
+
+    /** The gap between copies of a roster read that the throttle keeps refusing. Few boxes are that unlucky at once. */
+    public Duration insistence() {
+        return Spans.max(LEAST_INSISTENCE, Spans.ofSeconds(boxes / (BUDGET_SHARE_OF_INSISTENCE * settings.budget())));
     }
 
     private Duration pollWithin(double shareOfBudget) {

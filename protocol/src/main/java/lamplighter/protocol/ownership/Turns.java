@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
@@ -27,16 +28,18 @@ final class Turns {
     private static final Duration CATCH_UP = Duration.ofMillis(50);
 
     private static final Duration MOMENT = Duration.ofSeconds(1);
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 
     private final Context context;
     private final BooleanSupplier mayRun;
     private final LinkedHashMap<Integer, Consumer<Runnable>> waiting = new LinkedHashMap<>();
     private LocalTick fleetDone = LocalTick.LONG_AGO;
+    private LocalTick heldUntil = LocalTick.LONG_AGO;
     private double spareRate = 1;
     private @Nullable LocalTick nextTurn;
     private boolean armed;
     private int underWay;
-    private int mostUnderWay = LEAST_UNDER_WAY;
+    private int share;
 
     Turns(Context context, BooleanSupplier mayRun) {
         this.context = context;
@@ -56,8 +59,11 @@ final class Turns {
         requests += Math.min(moves, after.members().size()); // Each heir reads the roster.
         spareRate = after.timings().spareRate();
         if (gained > 0) {
-            int share = Math.max(LEAST_UNDER_WAY, (int) ((long) FLEETS_MOST_UNDER_WAY * gained / moves));
-            mostUnderWay = waiting.isEmpty() ? share : Math.max(mostUnderWay, share);
+            int earned = (int) ((long) FLEETS_MOST_UNDER_WAY * gained / moves);
+            share = waiting.isEmpty() ? earned : Math.max(share, earned);
+            if (waiting.isEmpty() && share < LEAST_UNDER_WAY) {
+                yieldToPolls();
+            }
         }
         // A slot that is given to one heir after another is still released and claimed only once.
         Duration everySlot = Spans.ofSeconds(
@@ -66,6 +72,14 @@ final class Turns {
                 .orLater(context.now())
                 .plus(Spans.ofSeconds(requests / spareRate))
                 .orEarlier(context.now().plus(everySlot));
+    }
+
+    /** In a brown-out after an outage, the claims of many heirs would delay the last seals and the polls that bring them. */
+    private void yieldToPolls() {
+        if (context.climate().strained(context.now())) {
+            LocalTick deadline = context.climate().returnedAt().plus(Timings.KNOWN_AFTER_OUTAGE);
+            heldUntil = deadline.orEarlier(context.now().plus(LONGEST_HOLD));
+        }
     }
 
     /** Whether the fleet has more than a moment's claims still to make. */
@@ -100,7 +114,11 @@ final class Turns {
 
     private void run() {
         LocalTick now = context.now();
-        while (!waiting.isEmpty() && underWay < mostUnderWay && mayRun.getAsBoolean()) {
+        if (now.isBefore(heldUntil)) {
+            context.at(heldUntil, this::run);
+            return;
+        }
+        while (!waiting.isEmpty() && underWay < mostUnderWay() && mayRun.getAsBoolean()) {
             LocalTick turn = nextTurn == null ? turnAfter(now) : nextTurn.orLater(now.minus(CATCH_UP));
             if (now.isBefore(turn)) {
                 nextTurn = turn;
@@ -115,6 +133,11 @@ final class Turns {
             nextTurn = waiting.isEmpty() ? null : turnAfter(turn);
         }
         armed = false;
+    }
+
+    /** Two from each of hundreds of heirs would fill a browned-out bucket, and crowd out beats and polls. */
+    private int mostUnderWay() {
+        return Math.max(share, context.climate().strained(context.now()) ? 1 : LEAST_UNDER_WAY);
     }
 
     /** The earliest of as many random moments, between then and the fleet's finish, as there are turns waiting. */

@@ -201,7 +201,7 @@ public final class RosterFollower {
         RosterHead known = head;
         long knownRevision = known == null ? 0 : known.revision();
         LocalTick began = context.now();
-        call = Reading.get(context, RosterHead.KEY, tag, result -> {
+        call = insist(RosterHead.KEY, tag, result -> {
             if (result instanceof GetResult.Found found) {
                 storeNow = found.now();
                 context.decoder()
@@ -220,6 +220,13 @@ public final class RosterFollower {
                 unusable("the roster is missing");
             }
         });
+    }
+
+    private Scheduler.Timer insist(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        // Before the first roster, nothing says how many others are asking.
+        return roster.members().isEmpty()
+                ? Reading.get(context, key, known, reply)
+                : Reading.insisting(context, key, known, roster.timings().insistence(), reply);
     }
 
     private void received(RosterHead read, GetResult.Found found, long knownRevision) {
@@ -250,9 +257,10 @@ public final class RosterFollower {
             return;
         }
         RosterHead.Snapshot snapshot = requireNonNull(read.snapshot());
-        call = Reading.object(context, snapshot.key(), stored -> {
-            Optional<Roster> base =
-                    stored == null ? Optional.empty() : context.decoder().decode(stored.body(), Roster.class);
+        call = insist(snapshot.key(), null, result -> {
+            Optional<Roster> base = result instanceof GetResult.Found stored
+                    ? context.decoder().decode(stored.body(), Roster.class)
+                    : Optional.empty();
             if (base.isPresent() && base.get().epoch() == snapshot.epoch()) {
                 context.report(Event.SNAPSHOT_READ, "read the roster's snapshot of epoch " + snapshot.epoch());
                 catchUp(read, found, base.get());

@@ -1,0 +1,59 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.store.VirtualStore;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How far the last of 600 boxes lags behind the roster, when the bucket is browned out and no edge gives a hint. */
+class BrownOutTest extends Incident {
+    private static final int BOXES = 600;
+
+    @BeforeEach
+    void brownOut() {
+        build(BOXES, 0, CatalogHead.DEFAULT_SLOTS, Settings.DEFAULT, Set.of());
+        yard.open();
+        runFor(40);
+        yard.store().slow(seconds(0.5), FOR_GOOD);
+        yard.store().throttle(VirtualStore.REFERENCE_RPS / 3, FOR_GOOD);
+        runFor(10);
+    }
+
+    @Test
+    void aDeathDuringAnOutageIsKnownToAllSoonAfterItsSeal() {
+        yard.store().goAway(seconds(35), true);
+        bystanders().getFirst().powerOff();
+        runFor(35);
+
+        assertThat(lagOfTheLastBox(BOXES - 1)).isLessThan(3.5);
+        assertThat(count(Event.SEALED)).isOne();
+    }
+
+    @Test
+    void aSecondDeathIsKnownSoonerThanTheFirst() {
+        bystanders().getFirst().powerOff();
+        double first = lagOfTheLastBox(BOXES - 1);
+
+        bystanders().getLast().powerOff();
+
+        assertThat(lagOfTheLastBox(BOXES - 2)).isLessThan(first - 1.5);
+    }
+
+    private double lagOfTheLastBox(int survivors) {
+        runUntil(() -> lists(ledger.roster(), survivors));
+        return runUntil(() -> yard.boxes().stream()
+                .filter(Machine::isPowered)
+                .allMatch(box -> lists(box.agent().box().roster(), survivors)));
+    }
+
+    private static boolean lists(Roster roster, int members) {
+        return roster.members().size() == members;
+    }
+}
