@@ -24,16 +24,19 @@ final class Turns {
     private static final int FLEETS_MOST_UNDER_WAY = 256;
 
     private static final int LEAST_UNDER_WAY = 2;
+    private static final double SPARE_SHARE_IN_A_BROWN_OUT = 0.2;
     /** After a stall, no more than this much of the missed schedule is made up in one burst. */
     private static final Duration CATCH_UP = Duration.ofMillis(50);
 
     private static final Duration MOMENT = Duration.ofSeconds(1);
+    private static final Duration LONGEST_SPREAD = Duration.ofSeconds(15);
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 
     private final Context context;
     private final BooleanSupplier mayRun;
     private final LinkedHashMap<Integer, Consumer<Runnable>> waiting = new LinkedHashMap<>();
     private LocalTick fleetDone = LocalTick.LONG_AGO;
+    private LocalTick spreadUntil = LocalTick.LONG_AGO;
     private LocalTick heldUntil = LocalTick.LONG_AGO;
     private double spareRate = 1;
     private @Nullable LocalTick nextTurn;
@@ -51,11 +54,13 @@ final class Turns {
         int moves = moved.size();
         int requests = 0;
         int gained = 0;
+        int releases = 0;
         for (Roster.Move move : moved) {
             gained += move.to() == self ? 1 : 0;
             requests += after.blankOf(move) == null ? REQUESTS_PER_CLAIM : 1;
-            requests += after.member(move.from()) == null ? 0 : 1; // The release.
+            releases += after.member(move.from()) == null ? 0 : 1;
         }
+        requests += releases;
         requests += Math.min(moves, after.members().size()); // Each heir reads the roster.
         spareRate = after.timings().spareRate();
         if (gained > 0) {
@@ -72,6 +77,17 @@ final class Turns {
                 .orLater(context.now())
                 .plus(Spans.ofSeconds(requests / spareRate))
                 .orEarlier(context.now().plus(everySlot));
+        spreadHandOvers(releases);
+    }
+
+    /** Only the schedule limits releases. The spread is capped, because a dead box's slots wait in the same queue. */
+    private void spreadHandOvers(int releases) {
+        LocalTick now = context.now();
+        if (context.climate().strained(now)) {
+            double seconds = releases * (REQUESTS_PER_CLAIM + 1) / (SPARE_SHARE_IN_A_BROWN_OUT * spareRate);
+            spreadUntil =
+                    spreadUntil.orLater(now).plus(Spans.ofSeconds(seconds)).orEarlier(now.plus(LONGEST_SPREAD));
+        }
     }
 
     /** In a brown-out after an outage, the claims of many heirs would delay the last seals and the polls that bring them. */
@@ -142,10 +158,11 @@ final class Turns {
 
     /** The earliest of as many random moments, between then and the fleet's finish, as there are turns waiting. */
     private LocalTick turnAfter(LocalTick then) {
-        if (!then.isBefore(fleetDone)) {
+        LocalTick finish = fleetDone.orLater(spreadUntil);
+        if (!then.isBefore(finish)) {
             return then.plus(Spans.ofSeconds(REQUESTS_PER_CLAIM / spareRate));
         }
-        double share = 1 - StrictMath.pow(context.random().nextDouble(), 1.0 / waiting.size());
-        return then.plus(Spans.times(fleetDone.since(then), share));
+        double part = 1 - StrictMath.pow(context.random().nextDouble(), 1.0 / waiting.size());
+        return then.plus(Spans.times(finish.since(then), part));
     }
 }

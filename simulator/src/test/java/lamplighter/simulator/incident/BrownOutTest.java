@@ -12,7 +12,7 @@ import lamplighter.simulator.store.VirtualStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** How far the last of 600 boxes lags behind the roster, when the bucket is browned out and no edge gives a hint. */
+/** A fleet of 600 boxes on a browned-out bucket, with no edge to give a hint. */
 class BrownOutTest extends Incident {
     private static final int BOXES = 600;
 
@@ -44,6 +44,15 @@ class BrownOutTest extends Incident {
         bystanders().getLast().powerOff();
 
         assertThat(lagOfTheLastBox(BOXES - 2)).isLessThan(first - 1.5);
+    }
+
+    @Test
+    void thousandsOfHandOversLeaveRoomForBeats() {
+        bystanders().subList(0, BOXES / 3).forEach(box -> box.setHealthy(false));
+        runFor(60);
+
+        assertThat(count(Event.RELEASED)).isGreaterThan(2000);
+        assertThat(count(Event.RESUMED)).isLessThan(10);
     }
 
     private double lagOfTheLastBox(int survivors) {
