@@ -35,6 +35,40 @@ of its beat every 0.7 s, and each hung for 9.5 s. After the outage, new beats fo
 Closing the oldest copy would starve a node whose store is only slow. `Copies` keeps the first and the latest, so a box holds four connections
 in an outage instead of about 18.
 
+## The last box in a brown-out
+
+Reference seeds 8500063 and 8500079 missed promise 5, though the roster was on time. Claims and releases filled a browned-out bucket, which
+then refused about half of all requests at random. One box of 600 was refused nine times running, and by then waited 2 s between tries. After
+a long outage, the seals also come only 10 to 15 s after the return, which a poll every 6.7 s cannot follow.
+
+| change (fab3e10, d8ca6e9) | cost at 600 boxes |
+|---|---|
+| A roster read that is throttled twice sends up to 12 copies, a third of a second apart at most. | Only the unlucky pay. |
+| From 8 to 15 s after an outage, a box polls every 1.3 s if the bucket is slow or throttling. | 450 requests a second, for 7 s |
+| For 45 s after a member has left, a box polls every 4 s. | 60 more requests a second |
+| On such a bucket, each of many heirs has one claim under way, not two, and after an outage first waits up to 5 s. | A pool is rebound 7 s later. |
+| Hand-overs there are spread over up to 15 s. | A released slot waits longer for its heir. |
+
+The periods are shares of the budget, so larger fleets gain less. A box that is refused over 55% of its calls does none of the first three. Without that
+rule, a throttle of 200 requests a second made 31% more leases lapse; with it, 5%.
+
+All figures are simulated, with a temporary probe in the checker. Slack is the time left to the deadline when the last box learnt. Each row is
+8 runs of 600 boxes in a brown-out, half of them with every edge dead. Outages last 25 to 45 s.
+
+| incident | last box behind the roster, before | after | median slack, before | after | misses, before | after |
+|---|---|---|---|---|---|---|
+| Outage, 1 death | 4.7 to 7.3 s | 1.8 to 2.8 s | -1.4 s | 2.4 s | 6 | 3 |
+| Outage, 30 deaths | 4.5 to 7.5 s | 1.7 to 3.5 s | -3.0 s | 0.0 s | 7 | 5 |
+| Outage, a pool dies | 8.0 to 12.5 s | 1.5 to 5.2 s | -10.6 s | -1.1 s | 8 | 6 |
+| Two pools are cut off, the third dies | 7.2 to 13.6 s | 3.2 to 6.8 s | 2.1 s | 9.3 s | 3 | 1 |
+
+Over 36 reference seeds from 8500059, the four least slacks went from -6.3, -5.9, 5.2 and 7.7 s to -1.5, 5.5, 7.5 and 8.4 s. The quiet load did not change.
+
+**Promise 5 can still be missed in a brown-out.** After a long outage the roster itself has only -1 to 5 s of slack, because `Grace` discounts slow and
+throttled time. Counting such time for more gained about 3 s, but sealed half as many boxes again in the last incident, so it was dropped.
+The storm of 8500063 adds a deploy and dead edges to a flapping brown-out. With five different draws of latency it missed five times before, by up to 15 s,
+and three times after, by up to 6 s. Its longest orphan went from 38 to 48 s.
+
 ## What still gives
 
 Holding 2,000 requests a second for 9 s takes 18,000 connections. With 20,000 descriptors a process, three edges hold 10,000

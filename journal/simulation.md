@@ -91,7 +91,7 @@ It now skips the steps that only served a read.
   whose `If-Match` creates, it wrote its binding again and confirmed a commit. The app was later added anew, in another slot.
   [Sleeping through a recovery](sleeping-through-recovery.md) has the fix.
 - At ba3b8eb, reference seeds 8500063 and 8500079 of 102 missed promise 5 in a brown-out after an outage. The roster was on time, by 10 s, and one
-  box's polls were late. Faster polls would take most of a browned-out bucket. A hint from the edges to every box is untried.
+  box's polls were late. [Overload](overload.md#the-last-box-in-a-brown-out) has what narrowed the gap, and what is left of it.
 - At 544416e, seed 9326896 of 100,000 missed promise 5: a lone survivor restarted, was cut off for 27 s, and had to watch a 20 s lease. 105 reference seeds passed.
 - Of four seeds at the reference size, one missed 60 s, after five losses of a pool in 55 s and a throttle.
 - After 50,000 box names, at five a second, the bucket held the six live beats. One orphan took 62 s on the way.
