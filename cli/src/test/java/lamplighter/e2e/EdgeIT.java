@@ -213,6 +213,23 @@ class EdgeIT {
         }
     }
 
+    /** After a small burst under traffic, G1 finds no reason to mark the heap. Here it is told to find none. */
+    @Test
+    void theHeapIsGivenBackEvenIfTheCollectorWouldNeverMarkIt() throws Exception {
+        Daemon edge = edge(
+                "http://" + Launcher.freeAddress(),
+                "-Xms64m -Xmx1g -XX:G1PeriodicGCInterval=0 -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=100");
+        try {
+            swell(edge);
+            await().atMost(Duration.ofMinutes(3)).until(() -> {
+                browse(edge);
+                return edge.metric(COMMITTED_HEAP) <= 96 << 20;
+            });
+        } finally {
+            edge.powerOff();
+        }
+    }
+
     /** Returns the heap that it took. */
     private double swell(Daemon edge) throws Exception {
         edge.awaitListening();
