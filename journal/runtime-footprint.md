@@ -77,8 +77,52 @@ An agent's live heap stayed between 9.5 and 10.3 MB through eight minutes of out
 
 **Wardens grew, and short runs did not show it.** At 3,000 boxes a warden went from 162 MB to 964 MB in 34 minutes, with 14 MB live. Its listings
 outlive the 6 MB young generation, and the serial collector expands the old one up to the limit before it collects. A lower limit would starve a lone
-survivor. `HeapKeeper` collects when the heap in use passes twice what was live, plus 16 MB. Three wardens then stayed between 104 and 116 MB during a deploy, in
-which the old build gained 75 MB a minute.
+survivor. `HeapKeeper` at first collected when the heap in use passed twice what was live, plus 16 MB. Three wardens then stayed between 104 and 116 MB during a
+deploy, in which the old build gained 75 MB a minute.
+
+At 600 boxes that mark takes half an hour or more to reach, since a warden promotes 0.5 to 2 MB a minute. With their guards, three went from about 99 MiB to
+110, 110 and 125 in 28 minutes, with 11 to 13 MB live. The mark is now one and a half times what was live, plus 4 MB, and five minutes at the latest. A
+collection pauses a box for 27 to 45 ms. Under twenty rounds of 6 MB of promoted headers (`BoxHeapIT`), the heap reaches 141 MiB without the keeper. With it,
+the heap levelled off near 51 MiB.
+
+In the same soak the median box went from 92.5 to 96.7 MiB, about half of that compiled code, and ever more slowly. Guards stayed at 36 MiB. A box's descriptors
+rise by up to 40 while it has a hot hostname, and fall again.
+
+### The store
+
+It gained 2 MB a minute with a flat live heap. Sorting `/proc/PID/smaps` by mapping showed two causes.
+
+- **RocksDB's block cache.** Beats are rewritten all the time, and the blocks of files that a compaction has deleted stay cached until they are pushed out.
+  In a soak of 600 boxes the 32 MB cache held 24 MB after 10 minutes and was full after 20. The published soak restarted its store twice, each time with an
+  empty cache.
+- **Promoted garbage**, 0.47 MiB a minute for all of 38 minutes. G1 has no reason to mark a heap that empty, so the garbage keeps reaching untouched pages.
+
+Three stores were restarted on 40,000 records, under 800 requests a second of beats, gets and listings. PSS in MiB:
+
+| | after 1 minute | 4 | 7 | 11 | 23 |
+|---|---|---|---|---|---|
+| As it was | 227 | 235 | 241 | 257 | |
+| Heap touched at start, 4 MB regions, two malloc arenas | 259 | 265 | 271 | 287 | |
+| **The same, with an 8 MB cache** | **257** | **261** | **260** | **264** | **269** |
+
+The last stayed between 260 and 270 from its fourth minute on. That load promotes almost nothing, so it does not show what touching the heap is for. Two
+arenas halved malloc's memory, from 80 to 41 MiB. Speed was not measured again.
+
+### The edge
+
+An edge's malloc memory rose in steps, by 23 MiB in the worst of three, over 62 arenas. Through a 15 s outage at 670 requests a second, it went from 57 to
+78 MiB with an arena for each thread, and from 42 to 48 with two. The launcher now gives it two.
+
+`HeapTrimmer` is still needed, but only after small bursts. A large one leaves more than 45% of the heap as garbage, and G1 then marks by itself. Heap in MiB,
+after a burst and then 1,000 requests a second:
+
+| held requests | with the trimmer | without |
+|---|---|---|
+| 4,000 | 128 within a minute | 128 within a minute |
+| 1,200 | 128 within 30 s | 160 after two minutes, with no marking since the burst |
+| 600 | 128 throughout | 164, the same |
+
+The two smaller runs with the trimmer reached that rate only in their second minute.
 
 ## What failed
 
