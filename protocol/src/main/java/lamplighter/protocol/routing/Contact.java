@@ -188,8 +188,11 @@ final class Contact {
                         : context.after(UNANSWERED, this::check);
             }
             retry = FIRST_RETRY;
-            leaseUntil = asked.plus(Duration.ofMillis(word.leaseMillis()));
+            // Other threads route meanwhile. They must not see a slot as held while its box's lease seems over.
+            LocalTick until = asked.plus(Duration.ofMillis(word.leaseMillis()));
+            leaseUntil = until.orLater(leaseUntil);
             hearer.heard(Contact.this, word, first);
+            leaseUntil = until;
             hasAnswered = true;
         }
 

@@ -201,6 +201,9 @@ public final class Router {
             return yetToAsk ? new Decision.Hold(Refusal.STARTING) : new Decision.Refuse(Refusal.NO_OWNER);
         }
         boolean leaseRuns = context.now().isBefore(route.contact().leaseUntil());
+        if (!leaseRuns && !route.equals(routes.get(slot))) {
+            return new Decision.Hold(Refusal.MOVING); // A word has changed both since the route was read.
+        }
         return switch (route.standing()) {
             case HELD -> leaseRuns ? null : unlessBucketAway(Refusal.BOX_SILENT);
             case LEAVING -> leaseRuns ? new Decision.Hold(Refusal.MOVING) : unlessBucketAway(Refusal.BOX_SILENT);

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.Link;
+import lamplighter.protocol.link.LinkListener;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.roster.Member;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
@@ -44,6 +50,40 @@ class RouterTest {
 
         desk.bench.runFor(Duration.ofSeconds(1));
         assertThat(called).containsExactlyInAnyOrderElementsOf(router.roster().members());
+    }
+
+    /** The last word ends the lease and drops the slot. Another thread must not see the first without the second. */
+    @RepeatedTest(20)
+    void aRequestThatMeetsTheLastWordOfADrainedBoxIsHeld() throws InterruptedException {
+        var desk = new Desk(1, 16);
+        desk.add("shop.example", null);
+        desk.startBoxes("a");
+        List<LinkListener<ToEdge>> boxes = new ArrayList<>();
+        Links links = (_, listener) -> {
+            boxes.add(listener);
+            return new Unanswered();
+        };
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, _ -> {});
+        router.start();
+        desk.bench.runUntil(() -> router.isReady() && !boxes.isEmpty());
+        var held = new ToEdge.Held(desk.rows().getFirst().slot(), 1, 0, false);
+        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of()));
+        assertThat(router.peek("shop.example")).isInstanceOf(Decision.Forward.class);
+        var asking = new CountDownLatch(1);
+        var outcome = new AtomicReference<Decision>();
+        Thread request = Thread.ofPlatform().start(() -> {
+            do {
+                outcome.set(router.peek("shop.example"));
+                asking.countDown();
+            } while (outcome.get() instanceof Decision.Forward);
+        });
+        asking.await();
+
+        List<Integer> many = IntStream.range(0, 20_000).boxed().toList();
+        boxes.getFirst().received(new ToEdge.Word(1, 0, 0, List.of(), many));
+        request.join();
+
+        assertThat(outcome).hasValue(new Decision.Hold(Refusal.MOVING));
     }
 
     @Test
