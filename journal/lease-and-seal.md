@@ -76,6 +76,11 @@ A lapsed box needs a beat and then a read of the roster. The read queued behind 
 copies were by then 2.5 s apart. It now replaces that poll. In simulation, all 600 boxes serve again within a second of the
 bucket's return, and all 3,000 within about 3 s, which is the throttle's time for two requests each and their retries.
 
+**The warden's own beats are not enough.** In one `bucket-outages` run on an overloaded machine, the restarted store took 5.9 s to get a beat from
+every box. The warden's were prompt from the first second, so its grace ran out after 4.8 s, and it sealed a live box with five others still to come.
+For 7 s after an outage, seals now also wait until the listing has shown no box coming back for 1.5 s (`Stragglers`). A longer grace would have
+delayed every seal after every outage.
+
 ## A resend is a new beat
 
 Resending the same bytes is simpler. But a lease counts from the first sending, so the beat that lands after a long outage

@@ -21,6 +21,9 @@ final class Sealer {
     /** A beat that has stood for this long is read, since it may state a shorter lease than today's. */
     private static final Duration READ_SILENT = Duration.ofSeconds(8);
 
+    /** Stragglers put seals off for at most this long after an outage, which leaves time for the roster and a poll. */
+    private static final Duration LONGEST_WAVE = Duration.ofSeconds(7);
+
     private final Context context;
     private final Watch watch;
     private final News news;
@@ -81,7 +84,9 @@ final class Sealer {
         } else if (hadItsChance(since, lease, notice, timings)) {
             if (!sighting.isRead()) {
                 watch.read(sighting); // Only the body says which lease it stated, and when it was sent.
-            } else if (beat != null && silence.at(watch.storeNow()).outlasts(lease, now)) {
+            } else if (beat != null
+                    && !othersAreReturning()
+                    && silence.at(watch.storeNow()).outlasts(lease, now)) {
                 seal(sighting, beat, lease, notice != null);
             }
         }
@@ -94,6 +99,11 @@ final class Sealer {
         return notice != null
                 ? grace.workedFor(Withdrawals.GRACE, notice.noticedBy())
                 : grace.workedFor(timings.grace(), since.plus(Timings.beatPeriod(lease, false)));
+    }
+
+    /** This warden's own beats can be prompt while a cold store has yet to accept the others' connections. */
+    private boolean othersAreReturning() {
+        return watch.stragglers().areStillComing() && !context.elapsed(grace.lastOutage(), LONGEST_WAVE);
     }
 
     private void seal(Sighting sighting, Beat beat, Duration lease, boolean witnessed) {

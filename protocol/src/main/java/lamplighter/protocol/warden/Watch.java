@@ -34,6 +34,7 @@ final class Watch {
     private final Runnable learnt;
     private final Map<String, Sighting> sightings = new LinkedHashMap<>();
     private final Map<String, Member> members = new HashMap<>();
+    private final Stragglers stragglers = new Stragglers();
     private long indexedEpoch;
     private StoreTime storeNow = new StoreTime(0);
 
@@ -67,6 +68,10 @@ final class Watch {
         return members.get(box);
     }
 
+    Stragglers stragglers() {
+        return stragglers;
+    }
+
     /** The store's clock in its latest reply. */
     StoreTime storeNow() {
         return storeNow;
@@ -92,11 +97,12 @@ final class Watch {
         Reading.list(context, Beat.PREFIX, page -> {
             LocalTick now = context.now();
             storeNow = page.now();
+            stragglers.listed(now);
             for (ListResult.Entry entry : page.entries()) {
                 Sighting sighting = of(entry.key().substring(Beat.PREFIX.length()));
                 if (!began.isBefore(sighting.asOf)) {
                     sighting.asOf = began;
-                    sighting.saw(entry.tag(), entry.modified(), storeNow, Beat.signalOfSize(entry.size()), now);
+                    see(sighting, entry.tag(), entry.modified(), Beat.signalOfSize(entry.size()), now);
                 }
             }
             if (page.continuation() == null) {
@@ -144,6 +150,17 @@ final class Watch {
         });
     }
 
+    private void see(Sighting sighting, ETag tag, StoreTime stamped, int signal, LocalTick now) {
+        Silence before = sighting.silence;
+        if (before != null
+                && !before.tag().equals(tag)
+                && !Beat.signalsSeal(signal)
+                && context.elapsed(before.seemsSince(now), Logbook.WORTH_NOTING)) {
+            stragglers.arrived();
+        }
+        sighting.saw(tag, stamped, storeNow, signal, now);
+    }
+
     private void record(Sighting sighting, GetResult.@Nullable Found found, long epoch) {
         LocalTick now = context.now();
         sighting.asOf = now;
@@ -152,7 +169,7 @@ final class Watch {
             sighting.read = new Sighting.Read(null, null, epoch, now, now);
         } else {
             storeNow = found.now();
-            sighting.saw(found.tag(), found.modified(), storeNow, Beat.signalOfSize(found.body().length), now);
+            see(sighting, found.tag(), found.modified(), Beat.signalOfSize(found.body().length), now);
             Beat beat = Beat.decode(found.body())
                     .filter(read -> read.profile().box().equals(sighting.box))
                     .orElse(null);

@@ -91,6 +91,26 @@ class OutageTest extends Incident {
         assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(20);
     }
 
+    /** A store that starts cold answers the wardens' open connections long before it has accepted everyone's new ones. */
+    @Test
+    void nobodyIsSealedWhileBoxesAreStillComingBack() {
+        open(30, 0, 120, lease(8));
+        List<BoxMachine> slow = bystanders();
+        BoxMachine dead = slow.removeLast();
+        Life life = lifeOf(dead);
+        for (int i = 0; i < slow.size(); i++) {
+            slow.get(i).uplink().cut(seconds(13 + 5.0 * i / slow.size()));
+        }
+
+        yard.store().goAway(seconds(13), true);
+        dead.powerOff();
+        runFor(13);
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(10);
+        runFor(10);
+        assertThat(count(Event.SEALED)).isOne();
+    }
+
     @Test
     void everyBoxServesAgainWithinASecondAndAHalf() {
         open(30, 1, 120, lease(8));
