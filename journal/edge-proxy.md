@@ -105,3 +105,18 @@ The load makes these fit only for comparing within a column. The start-up cache 
   budget, and the default is at most eight loops.
 - **Handshake storms.** At first each request without an idle connection dialled its own. After a bucket outage at 600 boxes, the released
   requests started thousands of handshakes, whose delay started more. `Lender` now queues them behind a few dials.
+
+## A full directory of edges
+
+The directory held 256 names and dropped the oldest for a newcomer. Edges never leave it, so a fleet whose edges get new names
+fills it, and the oldest name is then likely to be a running edge. Boxes refused that edge's new connections until it published
+again, up to 30 s later.
+
+| option | outcome |
+|---|---|
+| Refuse any newcomer once it is full | Stopped edges would fill it for good. |
+| An edge removes itself when it stops | One that loses power would still keep its place. |
+| Every edge always renews a date | A steady write in every fleet, for a case that few reach. |
+| Dates from 128 names on, and only a stale place is reused | Chosen. Below that, the object and the traffic are as before: seeds 1 to 1,000 kept their fingerprint. |
+
+An edge of an earlier release renews no date, so it can still be dropped from a full directory.
