@@ -38,6 +38,9 @@ public final class Box {
     /** A drain waits this long for the roster to name other heirs, and as long for a lapse to end. */
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(8);
 
+    /** It waits this long for its turn, which leaves time to hand over within the unit's 150 s. */
+    private static final Duration LONGEST_WAIT_TO_EXIT = Duration.ofSeconds(120);
+
     private static final Duration DRAIN_TICK = Duration.ofMillis(20);
     private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
 
@@ -161,11 +164,18 @@ public final class Box {
             return;
         } else if (incarnation.hasLapsedFor(DRAIN_PATIENCE)) {
             end("it was asked to stop while the bucket was away", false);
-        } else if ((incarnation.isKnownToDrain() || context.elapsed(began, DRAIN_PATIENCE)) && incarnation.empty()) {
+        } else if (mayEmpty(incarnation, began) && incarnation.empty()) {
             end("it was drained and shut down", false);
         } else {
             context.after(DRAIN_TICK, () -> continueDrain(began));
         }
+    }
+
+    private boolean mayEmpty(Incarnation incarnation, LocalTick began) {
+        if (incarnation.awaitsItsExit()) {
+            return context.elapsed(began, LONGEST_WAIT_TO_EXIT);
+        }
+        return incarnation.isKnownToDrain() || context.elapsed(began, DRAIN_PATIENCE);
     }
 
     private Polling.Awaited awaited() {

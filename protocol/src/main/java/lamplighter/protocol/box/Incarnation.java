@@ -23,6 +23,8 @@ import lamplighter.protocol.membership.NameClaim;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Holding;
 import lamplighter.protocol.ownership.Holdings;
+import lamplighter.protocol.placement.Exits;
+import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
@@ -79,6 +81,9 @@ final class Incarnation {
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
     private @Nullable LocalTick lapsedAt;
+    private long exitJudgedIn;
+    private boolean mustWait;
+    private boolean heirsExist;
 
     private Scheduler.Timer settled = Scheduler.Timer.NONE;
 
@@ -172,6 +177,24 @@ final class Incarnation {
     boolean isKnownToDrain() {
         Member member = self == null ? null : follower.roster().member(self.number());
         return member == null || member.state() == BoxState.DRAINING;
+    }
+
+    /**
+     * Whether it holds slots, and other boxes that are shutting down may be ahead of it. The warden ends the wait by
+     * naming other heirs. Where there are none to name, the box judges the bucket for itself.
+     */
+    boolean awaitsItsExit() {
+        Roster roster = follower.roster();
+        Member member = self == null ? null : roster.member(self.number());
+        if (member == null || requireNonNull(holdings).isEmpty()) {
+            return false;
+        }
+        if (exitJudgedIn != roster.epoch()) {
+            exitJudgedIn = roster.epoch();
+            mustWait = Exits.mustWait(roster, member);
+            heirsExist = !Fitness.of(roster, _ -> false, false).fit().isEmpty();
+        }
+        return mustWait && (heirsExist || context.climate().strained(context.now()));
     }
 
     void end() {

@@ -77,14 +77,20 @@ final class Watch {
         return storeNow;
     }
 
-    /** Whether the member's beat is later than a live box's should be. */
+    /**
+     * Whether the member's beat, when last seen, was later than a live box's should be. The time since then does not
+     * count, or one slow listing would make the whole fleet look late.
+     */
     boolean isOverdue(Member member, Timings timings) {
-        Silence silence = of(member.box()).silence;
-        Duration due = Timings.beatPeriod(timings.lease(), context.climate().throttling(context.now()))
+        Sighting sighting = of(member.box());
+        Silence silence = sighting.silence;
+        boolean throttling = context.climate().throttling(context.now());
+        Duration due = Timings.beatPeriod(timings.lease(context.climate().latency(), throttling), throttling)
                 .plusSeconds(1);
         // The stamp speaks for a warden that has only just begun to watch.
         return silence != null
-                && (context.elapsed(silence.since(), due) || silence.age().compareTo(due.plusSeconds(2)) > 0);
+                && (!sighting.asOf.isBefore(silence.since().plus(due))
+                        || silence.age().compareTo(due.plusSeconds(2)) > 0);
     }
 
     /** Whether a read or a write of a beat has gone unanswered for so long. */
