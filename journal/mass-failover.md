@@ -52,3 +52,41 @@ Simulated at 78a8d13, with 10,000 boxes, ten million hostnames and 16,384 slots:
 The request budget gives first: at 3,000 the fleet asks for about 8,600 with its retries, and the deadlines are missed. With 10,000, a quiet
 fleet makes 4,569 requests and reads 7.6 MB a second. Bytes come next. Every heir reads every move, so a lost pool peaks at 930 MB a second, against 210 at the growth size. The model does
 not limit bandwidth.
+
+## A whole fleet restarts in a brown-out
+
+Reference seed 8500058 missed promise 6. Its storm sets a 2 s lease, sends SIGTERM to all 600 boxes within about 10 s, and browns the bucket
+out twice. The seed has had another storm since the fault `WILDCARD` was added, so these runs use the fault list from before it.
+
+It was no livelock. The fleet made orphans faster than the bucket could rebind them.
+
+- A draining box released its slots whether or not anyone was claiming, and the heirs were shutting down too. In one draw, 20 s brought 8,200 releases
+  and 100 claims. A browned-out bucket then rebinds about 200 slots a second, and the backlog was over 10,000.
+- A warden counted the time since its last listing against every beat, and expected the pace of a sound bucket. One slow listing made nearly
+  all boxes overdue, and a single box was named heir to 10,398 slots.
+
+Draining boxes now queue (`Exits`), and a beat is judged as of when it was last seen. Each row is the same five draws of latency, simulated with a
+temporary probe. We chose among the rows on those draws. The checker excuses an orphan while no box has been willing for as long, and the last column does not.
+
+| | misses | longest orphan, by the checker | most released at once | longest of any |
+|---|---|---|---|---|
+| Before (c415e5e) | 3 | 70.5 s | 10,538 | 111 s |
+| Overdue as last seen, alone (four draws) | 3 | 99.5 s | 8,774 | 101 s |
+| And a queue, while the box or the warden finds the bucket strained | 2 | 94 s | 8,604 | 98 s |
+| And the box follows the warden | 2 | 73 s | 10,080 | 82 s |
+| **And the queue always applies** | 0 | 44 s | 2,715 | 63 s |
+
+**A wrong guess.** Queueing only under strain looked safer. In the 7 s between two brown-outs, a warden found the bucket well and moved 15,249 slots in one epoch.
+
+The cause needs no short lease. With default settings and no edges, all 600 boxes were stopped within 10 s, and each started again 2 s after it exited. Each cell is one run.
+
+| | longest orphan, before | after | last boxes gone, before | after |
+|---|---|---|---|---|
+| In a lasting brown-out | 108 s | 37.5 s | About 65 s | About 145 s |
+| On a sound bucket | 28.5 s | 30 s | About 35 s | About 60 s |
+
+A rolling deploy at two boxes a second never fills the queue.
+
+**What is left.** A box waits 120 s at most, because its unit is killed at 150 s. In a lasting brown-out the last boxes then leave together, and made 3,200
+orphans in that run. Spreading that limit from 70 s on was worse. A 2 s lease asks 1,350 beats a second of 600 boxes, more than a brown-out takes, so
+56 to 94 boxes were still sealed in each draw. Slots that are given another heir also go to the back of its queue, however long they have been orphans.
