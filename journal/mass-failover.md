@@ -76,6 +76,8 @@ temporary probe. We chose among the rows on those draws. The checker excuses an 
 | And the box follows the warden | 2 | 73 s | 10,080 | 82 s |
 | **And the queue always applies** | 0 | 44 s | 2,715 | 63 s |
 
+Five further draws, run after the choice, had no miss either. Their longest orphan was 39 s by the checker, and 55 s of any.
+
 **A wrong guess.** Queueing only under strain looked safer. In the 7 s between two brown-outs, a warden found the bucket well and moved 15,249 slots in one epoch.
 
 The cause needs no short lease. With default settings and no edges, all 600 boxes were stopped within 10 s, and each started again 2 s after it exited. Each cell is one run.
