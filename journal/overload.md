@@ -69,6 +69,37 @@ throttled time. Counting such time for more gained about 3 s, but sealed half as
 The storm of 8500063 adds a deploy and dead edges to a flapping brown-out. With five different draws of latency it missed five times before, by up to 15 s,
 and three times after, by up to 6 s. Its longest orphan went from 38 to 48 s.
 
+## The roster in a brown-out
+
+After a long outage, every live box of 600 had beaten within 2 to 5 s of the return. The discounted grace and one read put the first seal at 8 to 13 s.
+Sealing a pool took 3 s more, and the roster up to 3.5 s after that.
+
+We tried two changes together:
+
+- **The ebb.** A warden that has seen 20 overdue beats resume may also seal a whole grace, undiscounted, after the last of them (`Stragglers`). It reads the
+  silent beats halfway through. If the last 20 came slowly, it waits 1.5 times as long as they took.
+- **Beats insist** once throttled twice, as roster reads do, in fleets of under 720 boxes.
+
+The incidents are those above, simulated, and measured before seals began to wait for stragglers.
+
+| incident | runs | median roster after the return, before | after | median slack, before | after | misses, before | after |
+|---|---|---|---|---|---|---|---|
+| Outage, 1 death | 8 | 11.4 s | 8.9 s | 1.1 s | 3.5 s | 1 | 0 |
+| Outage, 30 deaths | 8 | 13.4 s | 9.9 s | -0.2 s | 3.2 s | 5 | 0 |
+| Outage, a pool dies | 8 | 14.2 s | 11.2 s | -1.1 s | 2.3 s | 5 | 0 |
+| Two pools are cut off, the third dies | 24 | | | | | 3 | 1 |
+
+No live box was sealed in the first three. In the last, a mean of 227 boxes that were cut off were sealed, against 205; runs range from 140 to 370.
+Throttles tighter than a brown-out, of 0.33 to 1 request a second for each box, seal live boxes after an outage with or without the changes.
+They sealed 237 before and 214 after in 600 runs of 60 boxes, and 33 and 17 in 36 runs of 600.
+
+**Wrong guesses.** A fixed lull, with early reads under the discounted grace too, sealed about half as many live boxes again under those throttles.
+Starting the close polls at 7 s, to follow the earlier roster, crowded out beats: at 360 requests a second it sealed 20 live boxes in 60 runs, against 2 in 57.
+Holding back the 100 or so boxes that stand for warden before their first beat lands gave mixed results.
+
+**The changes are not in.** `BrownOutTest` allows the last box 3.5 s behind the roster. With the roster at 7.0 s instead of 9.7 s it is 4.3 s behind, though it
+learns 0.2 s sooner.
+
 ## What still gives
 
 Holding 2,000 requests a second for 9 s takes 18,000 connections. With 20,000 descriptors a process, three edges hold 10,000
