@@ -95,7 +95,7 @@ class Environment:
 
 @dataclass(frozen=True)
 class Command:
-    """An operator's run of `lamplighter`."""
+    """An operator's run of `lamplighter`, or the same change through an edge's API, which ends in `--via=EDGE`."""
 
     args: list[str]
     began: float
@@ -171,7 +171,7 @@ class StaleWrite:
 
 @dataclass(frozen=True)
 class Activity:
-    """A line from a real app's own log: `start`, `tick`, `request`, or `saved` for a commit sent at that time."""
+    """A line from a real app's log: `start`, `tick`, `request`, `answer`, or `saved` for a commit sent then."""
 
     at: float
     what: str

@@ -10,6 +10,11 @@ Apps = frozenset[str | None]
 ABSENT: Apps = frozenset([None])
 
 
+def wildcard_over(hostname: str) -> str:
+    """Returns the one wildcard that could cover a hostname."""
+    return f"*.{hostname.partition('.')[2]}"
+
+
 class Catalog:
     """A command takes effect at some instant while it runs. One that fails may have done any part of its work."""
 
@@ -24,7 +29,7 @@ class Catalog:
             match command.args:
                 case ["hosts", "add", hostname, "--app", app, *_]:
                     self._change(hostname, command, frozenset([app]))
-                case ["hosts", "remove", hostname]:
+                case ["hosts", "remove", hostname, *_]:
                     self._change(hostname, command, ABSENT)
                 case ["apps", "delete", app]:
                     for hostname, steps in self._steps.items():
@@ -32,16 +37,21 @@ class Catalog:
                             self._change(hostname, command, steps[-1][1] - {app} | ABSENT)
         if restore < math.inf:
             for hostname, steps in self._steps.items():
-                steps.append((restore, self.possible(hostname, backup, restore)))
+                steps.append((restore, self.entries(hostname, backup, restore)))
 
     def hostnames(self) -> set[str]:
         """Returns every hostname that has been heard of."""
         return set(self._steps)
 
     def possible(self, hostname: str, start: float = -math.inf, end: float = math.inf) -> Apps:
-        """Returns every app that the hostname may have had at some instant of that time."""
+        """Returns every app that the hostname may have had at some instant of that time, by a wildcard too."""
+        apps = self.entries(hostname, start, end)
+        return apps - ABSENT | self.entries(wildcard_over(hostname), start, end) if None in apps else apps
+
+    def entries(self, hostname: str, start: float = -math.inf, end: float = math.inf) -> Apps:
+        """Returns every app that the entry of exactly that name may have had at some instant of that time."""
         apps: Apps = frozenset()
-        for at, then in self._steps[hostname]:
+        for at, then in self._steps.get(hostname, [(-math.inf, ABSENT)]):
             if at <= start:
                 apps = then
             elif at <= end:

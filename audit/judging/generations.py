@@ -5,6 +5,7 @@ import itertools
 from audit.entries import Lookup, StaleWrite, Write
 from audit.judging import lineage
 from audit.judging.bucket import binding
+from audit.judging.catalog import wildcard_over
 from audit.judging.check import Findings, after_highest, grouped
 from audit.judging.history import History
 
@@ -29,6 +30,16 @@ def served_generations_rise(history: History) -> Findings:
         for earlier, later in after_highest(requests, lambda request: request.generation):
             same = (later.generation, later.box, later.app) == (earlier.generation, earlier.box, earlier.app)
             yield None if same or later.generation > earlier.generation else f"{later} came after {earlier}"
+
+
+def crossings_raise_the_generation(history: History) -> Findings:
+    """A name that passes between a wildcard's app and another is answered at a higher generation."""
+    for requests in grouped(history.served, lambda request: request.hostname):
+        wild = history.catalog.entries(wildcard_over(requests[0].hostname))
+        pairs = after_highest(requests, lambda request: request.generation)
+        crossings = {(a.generation, b.generation): (a, b) for a, b in pairs if (a.app in wild) != (b.app in wild)}
+        for earlier, later in crossings.values():
+            yield None if later.generation > earlier.generation else f"{later} came after {earlier}"
 
 
 def routed_generations_rise(history: History) -> Findings:

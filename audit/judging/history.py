@@ -51,9 +51,9 @@ class History:
         """The first release's edges do not know a hostname while it moves."""
         return self._first_catalog if edge in self.setup.on_first_release else self.catalog
 
-    def phases(self, name: str) -> list[Phase]:
-        """Returns the phases of that name."""
-        return [phase for phase in self.all(Phase) if phase.name == name]
+    def phases(self, *names: str) -> list[Phase]:
+        """Returns the phases of these names."""
+        return [phase for phase in self.all(Phase) if phase.name in names]
 
     def troubles(self, node: str, start: float, end: float) -> list[Fault]:
         """Returns the node's faults that overlap that time."""

@@ -31,6 +31,21 @@ def one_copy_runs(history: History) -> Findings:
             yield f"{len(late)} lines, up to {late[-1]}, come after {later[0]}" if late else None
 
 
+def one_app_answers_a_name(history: History) -> Findings:
+    """By the apps' own logs, a hostname's next app has a higher generation, and starts on it after the last is done."""
+    requests = {request.id: request for request in history.all(Request)}
+    sent = {request.id: request.sent for request in requests.values()}
+    work = sorted((line for line in history.all(Activity) if line.request in requests), key=lambda line: line.at)
+    for lines in grouped(work, lambda line: requests[line.request].hostname):
+        newest = lines[0]
+        for line in lines:
+            if line.app != newest.app:
+                sound = line.generation > newest.generation or _just_woken(history, line, sent)
+                yield None if sound else f"for {requests[line.request].hostname}, {line} comes after {newest}"
+            if line.generation > newest.generation:
+                newest = line
+
+
 def apps_die_with_agent_and_guard(history: History) -> Findings:
     """An app that was running when both were killed does nothing once its box is sealed, with a driver or without."""
     runs = history.runs().values()

@@ -2,6 +2,7 @@
 
 import math
 import signal
+from collections.abc import Iterator
 
 from audit.entries import STORE, Command, Exit, Readiness, Request, Serving, Write
 from audit.judging.bucket import Tenure
@@ -11,21 +12,25 @@ from audit.judging.history import History
 SEAL_LIMIT_S = 40
 # The longest outage that should fail no read.
 HELD_OUTAGE_S = 15
+OUTAGES = ("outage", "second-outage")
 
 
 def an_outage_moves_nothing(history: History) -> Findings:
     """Every tenure from before the bucket went away, and its owner, outlasts the phase."""
-    for phase in history.phases("outage"):
-        for outage in history.troubles(STORE, phase.began, phase.ended):
-            for tenures in history.tenures.values():
-                for tenure in tenures:
-                    if tenure.held_between(outage.began, outage.began):
-                        yield None if tenure.held_between(phase.ended, phase.ended) else f"{outage} ended {tenure}"
+    for _, finding in _through_outages(history):
+        yield finding
+
+
+def restarted_boxes_ride_out_an_outage(history: History) -> Findings:
+    """The same for boxes in a later life alone, so that a run in which none held a slot does not pass."""
+    for tenure, finding in _through_outages(history):
+        if any(life.box == tenure.owner.box and life.sealed_at < tenure.began for life in history.lives.values()):
+            yield finding
 
 
 def edges_stay_ready_in_an_outage(history: History) -> Findings:
     """A bucket outage does not make an edge unfit for traffic."""
-    for phase in history.phases("outage"):
+    for phase in history.phases(*OUTAGES):
         for answer in history.all(Readiness):
             if phase.began <= answer.sent <= phase.ended:
                 yield None if answer.status == 200 else str(answer)
@@ -33,7 +38,7 @@ def edges_stay_ready_in_an_outage(history: History) -> Findings:
 
 def reads_wait_out_an_outage(history: History) -> Findings:
     """A read that is sent in an outage's last 15 s, or after it, is held and then served."""
-    for phase in history.phases("outage"):
+    for phase in history.phases(*OUTAGES):
         for outage in history.troubles(STORE, phase.began, phase.ended):
             for request in history.all(Request):
                 steady_read = request.method == "GET" and request.hostname in history.setup.hostnames
@@ -58,12 +63,24 @@ def interrupted_moves_finish(history: History) -> Findings:
 
 def planned_moves_fail_nothing(history: History) -> Findings:
     """Drains, SIGTERM, rebalancing, `--replace`, a collection and changes to other hostnames fail no request."""
-    for phase in history.phases("upkeep") + history.phases("planned"):
-        for request in history.all(Request):
-            if phase.began <= request.sent <= phase.ended:
-                apps = history.catalog_of(request.edge).possible(request.hostname, history.start, request.received)
-                if None not in apps:
-                    yield None if request.status == 200 else str(request)
+    yield from _failures(history, "upkeep", "planned")
+
+
+def clean_drains_fail_nothing(history: History) -> Findings:
+    """In a rolling deploy no request fails, whether it is in flight on the node that stops or meets the handover."""
+    yield from _failures(history, "drains")
+
+
+def drains_hand_everything_over(history: History) -> Findings:
+    """In a rolling deploy `drain` succeeds, and by then other boxes own every slot that the box had."""
+    for phase in history.phases("drains"):
+        for drain in history.commands("drain"):
+            if phase.began <= drain.began <= phase.ended:
+                for slot, tenures in history.tenures.items():
+                    own = [tenure for tenure in tenures if tenure.owner.box == drain.args[1]]
+                    if any(tenure.held_between(drain.began, drain.began) for tenure in own):
+                        heirs = [one for one in tenures if drain.began < one.began <= drain.ended and one not in own]
+                        yield None if drain.code == 0 and heirs else f"{drain} did not hand over slot {slot}"
 
 
 def a_second_agent_waits(history: History) -> Findings:
@@ -99,7 +116,7 @@ def the_catalog_is_as_commanded(history: History) -> Findings:
         if listing.code == 0:
             listed = {row["hostname"]: row["app"] for row in listing.fields()["hostnames"]}
             for hostname in listed.keys() | history.catalog.hostnames():
-                apps = history.catalog.possible(hostname, listing.began, listing.ended)
+                apps = history.catalog.entries(hostname, listing.began, listing.ended)
                 sound = listed.get(hostname) in apps
                 yield None if sound else f"at {listing.began}, {hostname} has {listed.get(hostname)}, not {set(apps)}"
 
@@ -120,6 +137,28 @@ def nodes_exit_as_documented(history: History) -> Findings:
         if ending.at < history.end:
             yield None if sound.get(ending.code) else f"{ending} during {kinds or 'no fault'}"
         previous[ending.node] = ending.at
+
+
+def _through_outages(history: History) -> Iterator[tuple[Tenure, str | None]]:
+    """Judges each tenure that an outage found, until the phase ends or rebalancing is turned on again."""
+    for phase in history.phases(*OUTAGES):
+        resumed = (one.began for one in history.commands("cluster", "set", "rebalance=on") if one.began > phase.began)
+        until = min([phase.ended, *resumed])
+        for outage in history.troubles(STORE, phase.began, phase.ended):
+            for tenures in history.tenures.values():
+                for tenure in tenures:
+                    if tenure.held_between(outage.began, outage.began):
+                        yield tenure, None if tenure.held_between(until, until) else f"{outage} ended {tenure}"
+
+
+def _failures(history: History, *phases: str) -> Findings:
+    """Judges each request of these phases whose hostname has always had an app."""
+    for phase in history.phases(*phases):
+        for request in history.all(Request):
+            if phase.began <= request.sent <= phase.ended:
+                apps = history.catalog_of(request.edge).possible(request.hostname, history.start, request.received)
+                if None not in apps:
+                    yield None if request.status == 200 else str(request)
 
 
 def _seems_held(tenure: Tenure, status: Command) -> bool:

@@ -1,6 +1,7 @@
 """Promises 7 and 9: a request goes to the bound incarnation or is refused with a reason."""
 
 from audit.entries import Activity, Environment, Lookup, Request
+from audit.judging.catalog import wildcard_over
 from audit.judging.check import Findings, grouped
 from audit.judging.history import History
 
@@ -39,7 +40,7 @@ def recovered_replies_follow_the_new_catalog(history: History) -> Findings:
         listed = {row["hostname"]: row["app"] for row in listing.fields()["hostnames"]}
         for request in history.served:
             if request.generation >= history.recovered_floor and request.edge not in history.setup.on_first_release:
-                app = listed.get(request.hostname)
+                app = listed.get(request.hostname) or listed.get(wildcard_over(request.hostname))
                 yield None if request.app == app else f"{request}, when the recovered catalog gives {app}"
 
 

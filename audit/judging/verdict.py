@@ -11,10 +11,12 @@ from audit.judging.history import History
 SHOWN = 3
 NEED_REAL_APPS: list[Check] = [
     one_server.one_copy_runs,
+    one_server.one_app_answers_a_name,
     one_server.apps_die_with_agent_and_guard,
     routing.apps_see_a_request_once,
     routing.nothing_leaks_to_apps,
 ]
+NEED_WILDCARDS: list[Check] = [generations.crossings_raise_the_generation]
 CHECKS: list[Check] = [
     one_server.boxes_claim_only_what_they_hold,
     generations.stored_generations_rise,
@@ -40,15 +42,19 @@ CHECKS: list[Check] = [
     routing.failures_are_explained,
     routing.requests_are_held_in_full,
     operations.an_outage_moves_nothing,
+    operations.restarted_boxes_ride_out_an_outage,
     operations.edges_stay_ready_in_an_outage,
     operations.reads_wait_out_an_outage,
     operations.interrupted_moves_finish,
     operations.planned_moves_fail_nothing,
+    operations.clean_drains_fail_nothing,
+    operations.drains_hand_everything_over,
     operations.a_second_agent_waits,
     operations.drained_boxes_stay_empty,
     operations.status_reports_the_dark,
     operations.the_catalog_is_as_commanded,
     operations.nodes_exit_as_documented,
+    *NEED_WILDCARDS,
     *NEED_REAL_APPS,
 ]
 
@@ -60,6 +66,9 @@ def report(entries: list[Entry], out: TextIO) -> bool:
     for check in CHECKS:
         if check in NEED_REAL_APPS and not history.setup.real_apps:
             print(f"{'skipped':9}{check.__name__:42} needs real apps", file=out)
+            continue
+        if check in NEED_WILDCARDS and history.setup.on_first_release:
+            print(f"{'skipped':9}{check.__name__:42} needs wildcards", file=out)
             continue
         findings = list(check(history))
         violations = [finding for finding in findings if finding]
@@ -77,7 +86,7 @@ def _print_figures(history: History, out: TextIO) -> None:
     silence = max((silence for _, _, silence in liveness.silences(history)), default=0)
     gaps = [end - start for _, start, end in liveness.orphanings(history) if end < history.damage.began]
     print(f"\nseed {history.setup.seed}", file=out)
-    print(f"faults: {dict(Counter(fault.kind for fault in history.faults))}", file=out)
-    print(f"replies: {dict(outcomes.most_common())}", file=out)
+    print(f"{len(history.faults)} faults: {dict(Counter(fault.kind for fault in history.faults))}", file=out)
+    print(f"{outcomes.total()} requests: {dict(outcomes.most_common())}", file=out)
     print(f"longest silence of a listed member: {silence:.1f} s", file=out)
     print(f"longest time from a last beat to the next owner, before the damage: {max(gaps, default=0):.1f} s", file=out)

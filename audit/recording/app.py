@@ -103,10 +103,12 @@ def _answer(connection: socket.socket, counter: _Counter) -> None:
             return  # The box is only testing whether the app listens.
         leaks = [name for name, value in headers.items() if value == "from-a-client"]
         _log("request", request=int(headers["audit-request"]), leaks=leaks)
+        time.sleep(float(headers.get("audit-delay", 0)))
         count = counter.add_one() if method == "POST" else counter.saved
         body = json.dumps({**SELF, "count": count})
         status = "502 Not Saved" if count is None else "200 OK"
         reply = f"HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+        _log("answer", request=int(headers["audit-request"]))
         connection.sendall(reply.encode())
         lines.read()  # The box closes first.
 

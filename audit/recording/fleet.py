@@ -9,7 +9,7 @@ from pathlib import Path
 from audit.entries import STORE
 from audit.record import APP_LOG, STORE_LOG, Journal
 from audit.recording.client import Address
-from audit.recording.node import LAUNCHER, Node
+from audit.recording.node import ADMIN_TOKEN, LAUNCHER, Node
 from audit.recording.options import Options
 from audit.recording.wire import Wire
 
@@ -103,7 +103,7 @@ class Fleet:
 
     def _edge(self, number: int) -> Edge:
         name, listen, admin, bucket = f"edge-{number}", self._address(), self._address(), self._bucket_wire()
-        args = ["edge", *self._identity(name, number, listen, admin), "--threads=2"]
+        args = ["edge", *self._identity(name, number, listen, admin), "--threads=2", f"--admin-token={ADMIN_TOKEN}"]
         return Edge(self._node(name, args, admin, bucket.address), bucket, listen)
 
     def _identity(self, name: str, number: int, listen: Address, admin: Address) -> list[str]:

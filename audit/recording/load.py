@@ -4,6 +4,8 @@ import asyncio
 import itertools
 import random
 import time
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 
 from audit.entries import Request
 from audit.record import Journal
@@ -12,6 +14,8 @@ from audit.recording.fleet import Edge
 
 REQUESTS_PER_S = 100
 WRITE_SHARE = 0.4
+SLOW_SHARE = 0.25
+SLOW_S = 0.8
 HOT_HOSTNAMES = 24
 TIMEOUT_S = 50
 SWEEP_LIMIT_S = 60
@@ -38,12 +42,26 @@ class Load:
 
     async def run(self) -> None:
         """Sends until it is cancelled."""
-        while True:
-            method = "POST" if self._random.random() < WRITE_SHARE else "GET"
-            request = asyncio.create_task(self._send(self._random.choice(self._edges), self.pick(), method))
-            self._open.add(request)
-            request.add_done_callback(self._open.discard)
-            await asyncio.sleep(self._random.expovariate(REQUESTS_PER_S))
+        await self._stream(self.pick, REQUESTS_PER_S, 0)
+
+    @asynccontextmanager
+    async def aimed_at(self, hostnames: list[str], per_s: float) -> AsyncIterator[None]:
+        """Adds requests for these hostnames. Real apps take a while over some, so that a move finds them in flight."""
+        stream = asyncio.create_task(self._stream(lambda: self._random.choice(hostnames), per_s, SLOW_SHARE))
+        try:
+            yield
+        finally:
+            stream.cancel()
+
+    @contextmanager
+    def avoiding(self, edge: Edge) -> Iterator[None]:
+        """Takes an edge out of the load balancer."""
+        edges = self._edges
+        self._edges = [other for other in edges if other is not edge]
+        try:
+            yield
+        finally:
+            self._edges = edges
 
     async def finish(self) -> None:
         """Waits for the requests that are open now."""
@@ -66,11 +84,21 @@ class Load:
         outcomes = await asyncio.gather(*map(served, hostnames))
         return [hostname for hostname, ok in zip(hostnames, outcomes, strict=True) if not ok]
 
-    async def _send(self, edge: Edge, hostname: str, method: str) -> int:
+    async def _stream(self, pick: Callable[[], str], per_s: float, slow_share: float) -> None:
+        while True:
+            method = "POST" if self._random.random() < WRITE_SHARE else "GET"
+            delay = SLOW_S if self._random.random() < slow_share else 0
+            request = asyncio.create_task(self._send(self._random.choice(self._edges), pick(), method, delay))
+            self._open.add(request)
+            request.add_done_callback(self._open.discard)
+            await asyncio.sleep(self._random.expovariate(per_s))
+
+    async def _send(self, edge: Edge, hostname: str, method: str, delay: float = 0) -> int:
         number, sent = next(self._ids), time.time()
         headers = {
             "Host": self._random.choice([hostname, hostname.upper(), f"{hostname}."]),
             "Audit-Request": str(number),
+            "Audit-Delay": str(delay),
             "Lamplighter-App": "from-a-client",
         }
         reply = await exchange(edge.listen, method, "/", TIMEOUT_S, headers)

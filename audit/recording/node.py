@@ -15,6 +15,7 @@ from audit.recording.client import Address, exchange
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "lamplighter"
 KEY, SECRET, REGION, BUCKET = "audit", "audit-secret", "us-east-1", "fleet"
+ADMIN_TOKEN = "the-audits-admin-token"
 START_LIMIT_S = 60
 
 
@@ -76,6 +77,14 @@ class Node:
         while not (await exchange(self.admin, "GET", "/healthz", 1)).status:
             if not self.running or time.time() > deadline:
                 raise StuckError(f"{self.name} did not start: see {self._output}")
+            await asyncio.sleep(0.1)
+
+    async def ready(self) -> None:
+        """Waits until the node says that it is fit for traffic."""
+        deadline = time.time() + START_LIMIT_S
+        while (await exchange(self.admin, "GET", "/readyz", 1)).status != 200:
+            if time.time() > deadline:
+                raise StuckError(f"{self.name} did not get ready: see {self._output}")
             await asyncio.sleep(0.1)
 
     async def exited(self, limit: float) -> None:

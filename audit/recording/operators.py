@@ -1,6 +1,7 @@
 """Operators: they run commands, and keep changing a few hostnames."""
 
 import asyncio
+import json
 import os
 import random
 import time
@@ -10,8 +11,8 @@ from subprocess import PIPE
 
 from audit.entries import Command
 from audit.record import Journal
-from audit.recording.client import Address
-from audit.recording.node import LAUNCHER, StuckError, environment
+from audit.recording.client import Address, exchange
+from audit.recording.node import ADMIN_TOKEN, LAUNCHER, Node, StuckError, environment
 
 COMMAND_LIMIT_S = 120
 ATTEMPTS = 5
@@ -52,6 +53,20 @@ class Console:
                 return
             await asyncio.sleep(2)
         raise StuckError(f"lamplighter {' '.join(args)} keeps failing: {command.errors}")
+
+    async def insist_through(self, edge: Node, *args: str) -> None:
+        """Does a `hosts add` or `hosts remove` of one name through an edge's API, and repeats it until it succeeds."""
+        method, body = ("PUT", json.dumps({"app": args[4]})) if args[1] == "add" else ("DELETE", "")
+        headers = {"Authorization": f"Bearer {ADMIN_TOKEN}"}
+        deadline = time.time() + COMMAND_LIMIT_S
+        while (began := time.time()) < deadline:
+            reply = await exchange(edge.admin, method, f"/v1/hostnames/{args[2]}", COMMAND_LIMIT_S, headers, body)
+            code = 0 if reply.status in (200, 201) else 1
+            self._journal.add(Command([*args, f"--via={edge.name}"], began, time.time(), code, "", reply.body[:500]))
+            if code == 0:
+                return
+            await asyncio.sleep(1)
+        raise StuckError(f"{method} of {args[2]} through {edge.name} keeps failing")
 
 
 class Operator:
@@ -115,7 +130,7 @@ class Mover:
         """Gives a hostname to a new app. If `interrupted`, the command is killed once it has taken the hostname."""
         self._moves[hostname] += 1
         app = f"{hostname}-{self._moves[hostname]}"
-        cue = self._taken if interrupted else None
+        cue = self.taken if interrupted else None
         await self._console.run("hosts", "add", hostname, "--app", app, "--replace", cue=cue)
         await self._console.run("apps", "show", app, "--json")
 
@@ -134,7 +149,8 @@ class Mover:
         await self._console.insist("hosts", "collect")
         await self.move(self.COLLECTED)
 
-    async def _taken(self) -> None:
+    async def taken(self) -> None:
+        """Returns at the next write to the catalog."""
         with self._store_log.open() as log:
             log.seek(0, os.SEEK_END)
             while "catalog/head" not in log.read():

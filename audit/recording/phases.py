@@ -12,6 +12,7 @@ from functools import partial
 
 from audit.recording import damage, processes
 from audit.recording.client import exchange
+from audit.recording.crossing import Crosser
 from audit.recording.faults import Faults
 from audit.recording.fleet import Box, Fleet
 from audit.recording.load import Load
@@ -29,6 +30,11 @@ DAMAGED_S = 8
 # With the 15 s that follow it, this passes the 45 s deadline.
 BLACKOUT_S = 31
 AFTER_BLACKOUT_S = 18
+DRAINS = 4
+DRAIN_REQUESTS_PER_S = 100
+CROSSING_REQUESTS_PER_S = 30
+# Some end within the default lease, and some after it.
+CROSSING_FAULTS_S = (5, 11, 5, 11)
 
 
 class Phases:
@@ -42,6 +48,7 @@ class Phases:
         console: Console,
         operators: list[Operator],
         mover: Mover,
+        crossers: list[Crosser],
         load: Load,
     ) -> None:
         """Takes a running fleet."""
@@ -51,6 +58,7 @@ class Phases:
         self._console = console
         self._operators = operators
         self._mover = mover
+        self._crossers = crossers
         self._load = load
         self._random = random.Random(options.seed)
 
@@ -65,6 +73,9 @@ class Phases:
             "outage": self._outage,
             "abandoned": self._abandoned,
             "planned": self._planned,
+            "drains": self._drains,
+            "second-outage": self._second_outage,
+            "crossing": self._crossing,
             "blackout": self._blackout,
             "storm": self._storm,
             "survivor": self._survivor,
@@ -89,8 +100,7 @@ class Phases:
         self._faults.note_environments(driven)
         awake = []
         for box in (driven, other):
-            held = (await exchange(box.node.admin, "GET", "/v1/hostnames", 10)).fields().get("hostnames", [])
-            awake += [row["hostname"] for row in held if row["hostname"].startswith("site-")][:4]
+            awake += (await _steady_hostnames(box))[:4]
         await self._load.sweep(awake)
         await asyncio.gather(self._faults.kill_both(driven, 9, restart=False), self._faults.kill_both(other, 9))
 
@@ -105,8 +115,49 @@ class Phases:
                 self._faults.terminate(restarted.node, 8),
                 self._mover.work(time.time() + PLANNED_S),
                 *(operator.work(time.time() + PLANNED_S) for operator in self._operators),
+                *(crosser.work(time.time() + PLANNED_S, self._fleet.edges) for crosser in self._crossers),
             )
             await twin.kill_machine()
+
+    async def _drains(self) -> None:
+        """A rolling deploy under requests for the hostnames that move: boxes by `drain` or SIGTERM, and an edge."""
+        for number, box in enumerate(self._random.sample(self._fleet.boxes, DRAINS)):
+            async with self._load.aimed_at(await _steady_hostnames(box) or [self._load.pick()], DRAIN_REQUESTS_PER_S):
+                await asyncio.sleep(2)
+                await (self._faults.drain(box, 0) if number % 2 else self._faults.terminate(box.node, 0))
+            await box.node.ready()
+        edge = self._random.choice(self._fleet.edges)
+        async with self._load.aimed_at([self._load.pick()], DRAIN_REQUESTS_PER_S):
+            await asyncio.sleep(2)
+            with self._load.avoiding(edge):
+                await asyncio.sleep(0.4)  # What was sent has arrived, and the slow requests are still in hand.
+                await self._faults.terminate(edge.node, 0)
+                await edge.node.ready()
+
+    async def _second_outage(self) -> None:
+        """An outage for restarted boxes. Rebalancing would still be filling them, so it is off meanwhile."""
+        await self._console.insist("cluster", "set", "rebalance=off")
+        await self._outage()
+        await self._load.sweep()
+        await self._console.insist("cluster", "set", "rebalance=on")
+
+    async def _crossing(self) -> None:
+        """Names leave or join a wildcard while the box that answers one fails, and an edge cannot hear of it."""
+        faults = self._faults
+        kinds: list[BoxFault] = [*faults.of_wires, faults.isolate, faults.pause_agent, faults.power_off]
+        kinds += [partial(_on_node, faults.pause), partial(_on_node, faults.kill)]
+        drawn = self._random.sample(kinds, len(CROSSING_FAULTS_S))
+        for aim, fault, seconds in zip(itertools.cycle(self._crossers), drawn, CROSSING_FAULTS_S):
+            stale, fresh = self._random.sample(self._fleet.edges, 2)
+            async with self._load.aimed_at([crosser.name for crosser in self._crossers], CROSSING_REQUESTS_PER_S):
+                await asyncio.sleep(2)
+                route = (await exchange(fresh.node.admin, "GET", f"/v1/hostnames/{aim.name}", 10)).fields()
+                owners = [box for box in self._fleet.boxes if box.node.name == route.get("box")]
+                await asyncio.gather(
+                    fault(self._random.choice(owners or self._fleet.boxes), seconds),
+                    faults.cut_bucket(stale, seconds),
+                    *(one.work(time.time() + seconds - 2, [fresh], interrupted=True) for one in self._crossers),
+                )
 
     async def _outage(self) -> None:
         """The bucket is away, and nothing else is wrong."""
@@ -138,6 +189,7 @@ class Phases:
             self._ask_status(until),
             self._mover.work(until),
             *(operator.work(until, interrupted=True) for operator in self._operators),
+            *(crosser.work(until, self._fleet.edges, interrupted=True) for crosser in self._crossers),
         )
 
     async def _survivor(self) -> None:
@@ -170,6 +222,7 @@ class Phases:
             await asyncio.gather(
                 self._faults.kill(self._random.choice(self._fleet.boxes).node, 1),
                 *(operator.give() for operator in self._operators),
+                *(crosser.cross(self._fleet.edges) for crosser in self._crossers),
                 asyncio.sleep(self._random.uniform(3, 7)),
             )
         with self._faults.noted(self._options.damage, store):
@@ -226,17 +279,21 @@ class Phases:
     async def _quiet(self) -> None:
         """Waits for rebalancing to end, so that any later move is the outage's doing.
 
-        A fleet is also `settled` before rebalancing begins, so no box may have left or joined since the start.
+        A fleet is also `settled` before rebalancing begins, so that must be off if a box has left or joined.
         """
         calm = 0
         for _ in range(30):
             status = (await self._console.run("status", "--json")).fields()
-            whole = status.get("settled") and status["states"] == {
-                "serving": len([*self._fleet.boxes, self._fleet.driven])
-            }
+            running = sum(box.node.running for box in [*self._fleet.boxes, self._fleet.driven])
+            whole = status.get("settled") and status["states"] == {"serving": running}
             calm = calm + 1 if whole else 0
             if calm == 3:
                 return
+
+
+async def _steady_hostnames(box: Box) -> list[str]:
+    held = (await exchange(box.node.admin, "GET", "/v1/hostnames", 10)).fields().get("hostnames", [])
+    return [row["hostname"] for row in held if row["hostname"].startswith("site-")]
 
 
 def _on_node(fault: Callable[[Node, float], Awaitable[None]], box: Box, seconds: float) -> Awaitable[None]:

@@ -1,16 +1,19 @@
 """One recording, from an empty directory to a stopped fleet."""
 
 import asyncio
+import random
 import resource
 import shutil
 import signal
 import sys
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from audit.entries import Phase, Setup
 from audit.record import STORE_LOG, Journal
 from audit.recording import watch
+from audit.recording.crossing import Crosser
 from audit.recording.faults import Faults
 from audit.recording.fleet import Fleet
 from audit.recording.load import Load
@@ -19,6 +22,7 @@ from audit.recording.options import Options
 from audit.recording.phases import Phases
 
 SPARE_SLOTS = 60
+CROSSING_REQUESTS_PER_S = 20
 
 
 async def record(options: Options) -> None:
@@ -50,6 +54,11 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
     operators = [Operator(name, console, options.seed) for name in ("north", "south")]
     mover = Mover(console, options.out / STORE_LOG)
     await mover.prepare(wildcard=not options.first_release)
+    zones = () if options.first_release else ("lasting", "lapsing")
+    crossers = [Crosser(zone, console, mover.taken, options.seed, lapsing=zone == "lapsing") for zone in zones]
+    for crosser in crossers:
+        await crosser.prepare()
+    crossing = [hostname for crosser in crossers for hostname in crosser.hostnames] or mover.hostnames
     changing = [hostname for operator in operators for hostname in operator.hostnames] + mover.hostnames
     load = Load(fleet.edges, list(hostnames), changing, options.seed, journal)
 
@@ -61,17 +70,20 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
         await load.finish()
         journal.add(Phase(name, began, time.time(), dark))
 
-    phases = Phases(options, fleet, Faults(console, journal), console, operators, mover, load)
+    phases = Phases(options, fleet, Faults(console, journal), console, operators, mover, crossers, load)
     await phase("start", phases.start)
     watchers = [load.run()]
     for box in [*fleet.boxes, fleet.driven]:
         watchers += [watch.watch_serving(box.node, journal), watch.watch_members(box.node, journal)]
     for edge in fleet.edges:
         watchers += [watch.watch_routes(edge.node, load.pick, journal), watch.watch_readiness(edge.node, journal)]
+        if crossers:
+            watchers.append(watch.watch_routes(edge.node, partial(random.choice, crossing), journal))
     background = [asyncio.create_task(watcher) for watcher in watchers]
-    for name, act in phases.in_order().items():
-        await phase(name, act)
-        await console.insist("hosts", "list", "--json")
+    async with load.aimed_at(crossing, CROSSING_REQUESTS_PER_S):
+        for name, act in phases.in_order().items():
+            await phase(name, act)
+            await console.insist("hosts", "list", "--json")
     for task in background:
         if not task.cancel():
             task.result()  # It can only have failed, and the record is then incomplete.

@@ -2,6 +2,7 @@
 
 box-0 serves shop at generation 1, and loses power at 100. It is sealed at 108, and box-1 claims at 109.
 blog.test is moved at 21, and served by box-1 from slot 1. box-2 and box-3 hold nothing, and die at 150 and 175.
+name.zone.test leaves its wildcard at 65. box-4 restarts at 5, sits out an outage, and drains slot 2 to box-1 at 82.
 """
 
 import base64
@@ -28,6 +29,7 @@ from audit.entries import (
 )
 
 FLOOR = 1000
+ZONE = {"*.zone.test": "wild", "name.zone.test": "own"}
 
 
 def beat(at: float, box: str, state: str = "SERVING", by: str = "", lease: int = 8) -> Write:
@@ -54,10 +56,15 @@ def blog(at: float, generation: int, app: str = "news") -> Request:
     return Request(int(at), "edge-0", "blog.test", "GET", at, at + 1.5, 200, "", False, app, "box-1", generation)
 
 
-def bind_blog(at: float, follows: float | None, generation: int) -> Write:
-    """A claim of slot 1 by box-1."""
-    claim = bind(at, follows, "box-1", generation, None)
-    return replace(claim, key="apps/1", body=json.dumps(json.loads(claim.body) | {"slot": 1}))
+def zoned(at: int, app: str, generation: int) -> Request:
+    """A read of name.zone.test, whose apps are both in slot 3."""
+    return replace(blog(at, generation, app), hostname="name.zone.test")
+
+
+def claim(slot: int, at: float, follows: float | None, box: str, generation: int) -> Write:
+    """A claim of a slot that holds no state."""
+    write = bind(at, follows, box, generation, None)
+    return replace(write, key=f"apps/{slot}", body=json.dumps(json.loads(write.body) | {"slot": slot}))
 
 
 def failed(at: int, method: str, status: int, refused: str = "") -> Request:
@@ -68,6 +75,7 @@ def failed(at: int, method: str, status: int, refused: str = "") -> Request:
 def listing(at: float, app: str) -> Command:
     """What `hosts list --json` prints."""
     rows = [{"hostname": "shop.test", "app": app, "slot": 0}, {"hostname": "blog.test", "app": "news", "slot": 1}]
+    rows += [{"hostname": name, "app": one, "slot": 3} for name, one in ZONE.items()]
     output = json.dumps({"hostnames": rows})
     return Command(["hosts", "list", "--json"], at, at + 1, 0, output)
 
@@ -79,6 +87,9 @@ COMMIT = bind(120.5, 109, "box-1", 2, 2)
 RECOVERED = bind(290, 120.5, "box-1", FLOOR + 1, 2)
 MOVED = blog(23, 1)
 COLLECTED = blog(27, 2)
+CROSSED = zoned(67, "own", 2)
+DRAIN = Command(["drain", "box-4"], 81, 83, 0)
+HANDED_OVER = claim(2, 82, 8, "box-1", 2)
 RECORD: list[Entry] = [
     SETUP,
     Phase("planned", 5, 20),
@@ -117,15 +128,15 @@ RECORD: list[Entry] = [
     listing(130, "shop"),
     Command(["recover", "--json"], 260, 285, 0, json.dumps({"generation_floor": FLOOR})),
     Phase("upkeep", 20, 29),
-    bind_blog(3, None, 1),
+    claim(1, 3, None, "box-1", 1),
     Command(["hosts", "add", "blog.test", "--app", "news", "--replace"], 21, 22, -9),
     Write(21.9, "catalog/head", "cli/add", "taken", None, None, ""),
     MOVED,
     Command(["hosts", "collect"], 25, 26, 0),
-    bind_blog(25.5, 3, 2),
+    claim(1, 25.5, 3, "box-1", 2),
     COLLECTED,
     blog(45, 2),
-    bind_blog(291, 25.5, FLOOR + 1),
+    claim(1, 291, 25.5, "box-1", FLOOR + 1),
     blog(292, FLOOR + 1),
     Environment("box-2", 7, shows_key=False),
     beat(149, "box-2"),
@@ -137,6 +148,24 @@ RECORD: list[Entry] = [
     Fault("pause", STORE, 176, 207),
     beat(212, "box-3", "SEALED", by="box-1"),
     Members("box-1", 223, 223.1, ["box-1'"]),
+    Command(["hosts", "add", "*.zone.test", "--app", "wild"], 1, 2, 0),
+    claim(3, 4, None, "box-1", 1),
+    zoned(62, "wild", 1),
+    Activity(62.1, "request", "wild", "wild", "box-1", 1, request=62),
+    Command(["hosts", "add", "name.zone.test", "--app", "own", "--via=edge-0"], 64, 66, 0),
+    claim(3, 65, 4, "box-1", 2),
+    CROSSED,
+    Activity(67.1, "request", "own", "own", "box-1", 2, request=67),
+    *(replace(one, body=one.body.replace("'", "'s first")) for one in (beat(4, "box-4"), beat(5, "box-4", "SEALED"))),
+    *(beat(at, "box-4") for at in range(6, 90)),
+    claim(2, 8, None, "box-4", 1),
+    Phase("second-outage", 72, 79),
+    Fault("pause", STORE, 73, 74),
+    Command(["cluster", "set", "rebalance=on"], 77, 78, 0),
+    Phase("drains", 80, 89),
+    DRAIN,
+    HANDED_OVER,
+    blog(82, 2),
 ]
 WITNESSED = replace(SETUP, witness=True)
 

@@ -27,7 +27,10 @@ from audit.tests.sound import (
     CLAIM,
     COLLECTED,
     COMMIT,
+    CROSSED,
+    DRAIN,
     FLOOR,
+    HANDED_OVER,
     MOVED,
     RECORD,
     RECOVERED,
@@ -37,10 +40,12 @@ from audit.tests.sound import (
     beat,
     bind,
     blog,
+    claim,
     doctored,
     failed,
     listing,
     served,
+    zoned,
 )
 
 Cases = dict[Check, dict[str, list[Entry]]]
@@ -52,6 +57,7 @@ REPLACE = Command(["hosts", "add", "shop.test", "--app", "blog", "--replace"], 1
 REMOVE = Command(["hosts", "remove", "shop.test"], 130, 131, 0)
 RESTORE = (Fault("backup", STORE, 115, 116), Fault("old-disk", STORE, 250, 285))
 UNKNOWN_WHILE_MOVING = (replace(REPLACE, ended=135), failed(132, "GET", 404, "unknown-hostname"))
+LATE_ANSWER = Activity(67.2, "answer", "wild", "wild", "box-1", 1, request=62)
 LATE_CLAIM = bind(161, 10.5, "box-1", 2, 1)
 STALE_VIEW = Members("box-1", 146, 146.1, ["box-0'", "box-1'"])
 
@@ -65,6 +71,14 @@ BROKEN: Cases = {
         "for more than an instant after a pause": doctored(WAKING, replace(OLD_RUN, at=117)),
         "a waking run saves": doctored(WAKING, replace(OLD_RUN, what="saved")),
         "a waking run gets a new request": doctored(WAKING, replace(OLD_RUN, what="request", request=110)),
+    },
+    one_server.one_app_answers_a_name: {
+        "the wildcard's app is still at work": doctored(LATE_ANSWER),
+        "both have one generation": doctored(replace(LATE_ANSWER, generation=2)),
+    },
+    generations.crossings_raise_the_generation: {
+        "it stands still": doctored(zoned(67, "own", 1), without=(CROSSED,)),
+        "it falls on the way back": doctored(zoned(69, "wild", 1)),
     },
     one_server.apps_die_with_agent_and_guard: {
         "it runs on": doctored(Activity(159, "tick", "abandoned", "wiki", "box-2", 1)),
@@ -134,6 +148,8 @@ BROKEN: Cases = {
         "long after removal": doctored(REMOVE, served(150, "GET", "box-1", 2, 2)),
         "404 for a known name": doctored(failed(125, "GET", 404, "unknown-hostname")),
         "404 while it moves": doctored(*UNKNOWN_WHILE_MOVING),
+        "the wildcard, after the name has left it": doctored(zoned(69, "wild", 2)),
+        "404 under a wildcard": doctored(replace(zoned(60, "", 0), status=404, refused="unknown-hostname")),
         "a wildcard while it moves": doctored(REPLACE, replace(served(130, "GET", "box-1", 2, 2), app="wild")),
     },
     routing.recovered_replies_follow_the_new_catalog: {"the lost one": doctored(blog(295, FLOOR + 1, "diary"))},
@@ -159,6 +175,18 @@ BROKEN: Cases = {
         "a seal": doctored(beat(51, "box-0", "SEALED", by="box-1")),
         "a move": doctored(bind(55, 10.5, "box-1", 2, 1)),
     },
+    operations.restarted_boxes_ride_out_an_outage: {
+        "a seal": doctored(beat(75.5, "box-4", "SEALED", by="box-1")),
+        "a move": doctored(claim(2, 76, 8, "box-1", 2), without=(HANDED_OVER,)),
+    },
+    operations.clean_drains_fail_nothing: {
+        "a refusal": doctored(failed(83, "GET", 503, "no-owner")),
+        "a request in flight is cut off": doctored(failed(81, "POST", 502)),
+    },
+    operations.drains_hand_everything_over: {
+        "it returns too soon": doctored(replace(DRAIN, ended=81.5), without=(DRAIN,)),
+        "it fails": doctored(replace(DRAIN, code=1), without=(DRAIN,)),
+    },
     operations.edges_stay_ready_in_an_outage: {"unfit": doctored(Readiness("edge-0", 45, 503))},
     operations.planned_moves_fail_nothing: {
         "a refusal": doctored(failed(12, "GET", 503, "no-owner")),
@@ -180,6 +208,12 @@ BROKEN: Cases = {
 }
 
 ALLOWED: Cases = {
+    one_server.one_app_answers_a_name: {
+        "a frozen machine wakes for an instant": doctored(Fault("pause", "box-1", 62.5, 67), LATE_ANSWER),
+    },
+    operations.restarted_boxes_ride_out_an_outage: {
+        "rebalancing is on again": doctored(claim(2, 78.5, 8, "box-1", 2), without=(HANDED_OVER,)),
+    },
     one_server.one_copy_runs: {"a frozen machine wakes for an instant": doctored(WAKING, OLD_RUN)},
     saved.acknowledged_writes_stand: {
         "a restore loses what followed the backup": doctored(
