@@ -78,8 +78,11 @@ def counts_have_causes(history: History) -> Findings:
     for requests in grouped(history.served, lambda request: request.app):
         app = requests[0].app
         deletes = _deletes(history, app)
+        # An old disk brings back what was deleted after the backup, and `recover` goes on from there.
+        kept = [one for one in deletes if one[1] < history.backup.began or history.restore.began == math.inf]
         for request in requests:
-            since = max((began for began, ended in deletes if ended < request.sent), default=-math.inf)
+            standing = kept if request.generation >= history.recovered_floor else deletes
+            since = max((began for began, ended in standing if ended < request.sent), default=-math.inf)
             before = posts[app][: bisect.bisect_right(posts[app], request.received, key=lambda post: post.sent)]
             most = sum(post.received > since for post in before)
             yield None if request.count <= most else f"{request} follows only {most} POSTs"

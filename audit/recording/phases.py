@@ -31,6 +31,7 @@ DAMAGED_S = 8
 BLACKOUT_S = 31
 AFTER_BLACKOUT_S = 18
 DRAINS = 4
+DRAINS_S = 35
 DRAIN_REQUESTS_PER_S = 100
 CROSSING_REQUESTS_PER_S = 30
 # Some end within the default lease, and some after it.
@@ -120,12 +121,19 @@ class Phases:
             await twin.kill_machine()
 
     async def _drains(self) -> None:
-        """A rolling deploy under requests for the hostnames that move: boxes by `drain` or SIGTERM, and an edge."""
+        """A rolling deploy of some boxes and then an edge. Names pass to and from their wildcards meanwhile."""
+        until = time.time() + DRAINS_S
+        await asyncio.gather(self._drain_boxes(), *(one.work(until, self._fleet.edges) for one in self._crossers))
+        await self._drain_an_edge()
+
+    async def _drain_boxes(self) -> None:
         for number, box in enumerate(self._random.sample(self._fleet.boxes, DRAINS)):
             async with self._load.aimed_at(await _steady_hostnames(box) or [self._load.pick()], DRAIN_REQUESTS_PER_S):
                 await asyncio.sleep(2)
                 await (self._faults.drain(box, 0) if number % 2 else self._faults.terminate(box.node, 0))
             await box.node.ready()
+
+    async def _drain_an_edge(self) -> None:
         edge = self._random.choice(self._fleet.edges)
         async with self._load.aimed_at([self._load.pick()], DRAIN_REQUESTS_PER_S):
             await asyncio.sleep(2)

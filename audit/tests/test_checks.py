@@ -120,6 +120,10 @@ BROKEN: Cases = {
     },
     saved.counts_have_causes: {
         "a refused POST counted": doctored(served(125, "GET", "box-1", 2, 3)),
+        "an old disk brings back what was deleted before the backup": doctored(
+            *RESTORE, replace(DELETE, began=112, ended=113), served(295, "GET", "box-1", FLOOR + 1, 2)
+        ),
+        "deleted state is served before recovery": doctored(*RESTORE, DELETE, served(255, "GET", "box-1", 2, 1)),
         "deleted state is inherited": doctored(DELETE, served(140, "GET", "box-1", 3, 2)),
     },
     liveness.only_the_silent_are_sealed: {
@@ -225,7 +229,8 @@ ALLOWED: Cases = {
         "recovery goes on from the backup": doctored(*RESTORE, served(295, "GET", "box-1", FLOOR + 1, 1)),
     },
     saved.counts_have_causes: {
-        "a 504 may count": doctored(failed(105, "POST", 504), served(125, "GET", "box-1", 2, 3))
+        "a 504 may count": doctored(failed(105, "POST", 504), served(125, "GET", "box-1", 2, 3)),
+        "an old disk undoes a deletion": doctored(*RESTORE, DELETE, served(295, "GET", "box-1", FLOOR + 1, 1)),
     },
     liveness.only_the_silent_are_sealed: {
         "the short lease": doctored(WITNESSED, beat(104, "box-0", "SEALED", by="box-1"), without=(SETUP, SEAL)),
