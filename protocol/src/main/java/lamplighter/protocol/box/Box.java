@@ -39,7 +39,7 @@ public final class Box {
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(8);
 
     /** It waits this long for its turn, which leaves time to hand over within the unit's 150 s. */
-    private static final Duration LONGEST_WAIT_TO_EXIT = Duration.ofSeconds(120);
+    private static final Duration LONGEST_WAIT_TO_EXIT = Duration.ofMinutes(2);
 
     private static final Duration DRAIN_TICK = Duration.ofMillis(20);
     private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
