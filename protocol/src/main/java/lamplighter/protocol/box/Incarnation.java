@@ -276,6 +276,11 @@ final class Incarnation {
         }
 
         @Override
+        public @Nullable Duration insistence() {
+            return self == null ? null : follower.roster().timings().beatInsistence();
+        }
+
+        @Override
         public LocalTick vouchedUntil(Beat.Witnessed term) {
             return vouching.vouchedUntil(term);
         }

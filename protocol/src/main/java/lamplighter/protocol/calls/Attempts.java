@@ -60,9 +60,14 @@ public final class Attempts<R> implements Scheduler.Timer {
         this.verdict = verdict;
     }
 
+    /** @param insistence the gap between copies once the call has been throttled twice, or null to back off as usual */
     public static <R> Attempts<R> start(
-            Context context, Urgency urgency, Consumer<Consumer<R>> call, Consumer<R> verdict) {
-        var attempts = new Attempts<>(context, urgency, null, call, verdict);
+            Context context,
+            Urgency urgency,
+            @Nullable Duration insistence,
+            Consumer<Consumer<R>> call,
+            Consumer<R> verdict) {
+        var attempts = new Attempts<>(context, urgency, insistence, call, verdict);
         attempts.send();
         return attempts;
     }
@@ -72,17 +77,15 @@ public final class Attempts<R> implements Scheduler.Timer {
         return first(context, null, call, verdict);
     }
 
-    /** @param insistence the gap between copies once the call has been throttled twice, or null to back off as usual */
     static <R> Scheduler.Timer first(
             Context context, @Nullable Duration insistence, Consumer<Consumer<R>> call, Consumer<R> verdict) {
         boolean[] over = {false};
-        var attempts = new Attempts<R>(context, Urgency.NORMAL, insistence, call, result -> {
+        var attempts = Attempts.<R>start(context, Urgency.NORMAL, insistence, call, result -> {
             if (!over[0]) {
                 over[0] = true;
                 verdict.accept(result);
             }
         });
-        attempts.send();
         return () -> {
             over[0] = true;
             attempts.cancel();

@@ -74,6 +74,7 @@ public final class Pursuit implements Scheduler.Timer {
         step = Attempts.<PutResult>start(
                 context,
                 urgency,
+                null,
                 attempt -> {
                     copies++;
                     context.bucket().put(write, attempt);

@@ -2,6 +2,7 @@ package lamplighter.protocol.cluster;
 
 import java.time.Duration;
 import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every period that the 45 s and 60 s promises depend on, for a fleet of this size under these settings.
@@ -39,6 +40,9 @@ public record Timings(Settings settings, int boxes) {
     private static final double BUDGET_SHARE_OF_CLOSE_POLLS = 0.15;
     private static final double BUDGET_SHARE_OF_INSISTENCE = 0.6;
     private static final Duration LEAST_INSISTENCE = Duration.ofMillis(250);
+    /** A copy that follows another by this much ends it, though on a slow bucket its reply may still be on the way. */
+    private static final Duration STALLED_COPY = Duration.ofMillis(400);
+
     private static final double USABLE_BUDGET = 0.88;
 
     static {
@@ -104,6 +108,11 @@ public record Timings(Settings settings, int boxes) {
     /** The gap between copies of a roster read that the throttle keeps refusing. Few boxes are that unlucky at once. */
     public Duration insistence() {
         return Spans.max(LEAST_INSISTENCE, Spans.ofSeconds(boxes / (BUDGET_SHARE_OF_INSISTENCE * settings.budget())));
+    }
+
+    /** The same for a beat, or null if the fleet is too large to afford it. */
+    public @Nullable Duration beatInsistence() {
+        return insistence().compareTo(STALLED_COPY) < 0 ? insistence() : null;
     }
 
     private Duration pollWithin(double shareOfBudget) {

@@ -32,6 +32,10 @@ public final class Heart implements Soundings {
     public interface Body {
         Beat compose(long sequence);
 
+        /** The gap between copies of a beat that the throttle keeps refusing, or null to back off as usual. */
+        @Nullable
+        Duration insistence();
+
         /** Until when the vouches for that term let the box serve. */
         LocalTick vouchedUntil(Beat.Witnessed term);
 
@@ -156,7 +160,7 @@ public final class Heart implements Soundings {
     private void beat() {
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
-        step = Attempts.start(context, Attempts.Urgency.BEAT, this::send, _ -> {});
+        step = Attempts.start(context, Attempts.Urgency.BEAT, body.insistence(), this::send, _ -> {});
     }
 
     private void send(Consumer<PutResult> attempt) {

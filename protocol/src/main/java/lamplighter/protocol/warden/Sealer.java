@@ -21,6 +21,9 @@ final class Sealer {
     /** A beat that has stood for this long is read, since it may state a shorter lease than today's. */
     private static final Duration READ_SILENT = Duration.ofSeconds(8);
 
+    /** The beats that a wave of stragglers left behind are read this far into its ebb, so that the seals need not wait. */
+    private static final double READ_AT_EBB = 0.5;
+
     /** Stragglers put seals off for at most this long after an outage, which leaves time for the roster and a poll. */
     private static final Duration LONGEST_WAVE = Duration.ofSeconds(7);
 
@@ -81,24 +84,31 @@ final class Sealer {
         due = (notice == null ? due : due.orLater(notice.at())).plus(deference);
         if (now.isBefore(due)) {
             return due;
-        } else if (hadItsChance(since, lease, notice, timings)) {
-            if (!sighting.isRead()) {
+        } else if (!sighting.isRead()) {
+            if (hadItsChance(since, lease, notice, timings, READ_AT_EBB)) {
                 watch.read(sighting); // Only the body says which lease it stated, and when it was sent.
-            } else if (beat != null
-                    && !othersAreReturning()
-                    && silence.at(watch.storeNow()).outlasts(lease, now)) {
-                seal(sighting, beat, lease, notice != null);
             }
+        } else if (beat != null
+                && hadItsChance(since, lease, notice, timings, 1)
+                && !othersAreReturning()
+                && silence.at(watch.storeNow()).outlasts(lease, now)) {
+            seal(sighting, beat, lease, notice != null);
         }
         return now.plus(READ_SILENT);
     }
 
-    /** Whether the bucket has worked for long enough since the box's next beat fell due. */
+    /**
+     * Whether the bucket has worked for long enough since the box's next beat fell due, by our own beats or by the others'.
+     *
+     * @param ebb how much of {@link Stragglers#ebb} will do
+     */
     private boolean hadItsChance(
-            LocalTick since, Duration lease, Withdrawals.@Nullable Notice notice, Timings timings) {
-        return notice != null
-                ? grace.workedFor(Withdrawals.GRACE, notice.noticedBy())
-                : grace.workedFor(timings.grace(), since.plus(Timings.beatPeriod(lease, false)));
+            LocalTick since, Duration lease, Withdrawals.@Nullable Notice notice, Timings timings, double ebb) {
+        if (notice != null) {
+            return grace.workedFor(Withdrawals.GRACE, notice.noticedBy());
+        }
+        LocalTick fellDue = since.plus(Timings.beatPeriod(lease, false));
+        return grace.workedFor(timings.grace(), fellDue) || watch.stragglers().ebb(timings.grace(), fellDue) >= ebb;
     }
 
     /** This warden's own beats can be prompt while a cold store has yet to accept the others' connections. */

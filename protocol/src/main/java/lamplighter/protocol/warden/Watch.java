@@ -162,7 +162,7 @@ final class Watch {
                 && !before.tag().equals(tag)
                 && !Beat.signalsSeal(signal)
                 && context.elapsed(before.seemsSince(now), Logbook.WORTH_NOTING)) {
-            stragglers.arrived();
+            stragglers.arrived(now);
         }
         sighting.saw(tag, stamped, storeNow, signal, now);
     }

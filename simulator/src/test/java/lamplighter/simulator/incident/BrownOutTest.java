@@ -37,6 +37,17 @@ class BrownOutTest extends Incident {
     }
 
     @Test
+    void theDeadOfAnOutageAreSealedSoonAfterTheLivingAreBack() {
+        yard.store().goAway(seconds(45), true);
+        bystanders().subList(0, 30).forEach(Machine::powerOff);
+        runFor(45);
+
+        assertThat(runUntil(() -> count(Event.SEALED) > 0)).isLessThan(9);
+        lagOfTheLastBox(BOXES - 30);
+        assertThat(count(Event.SEALED)).isEqualTo(30);
+    }
+
+    @Test
     void aSecondDeathIsKnownSoonerThanTheFirst() {
         bystanders().getFirst().powerOff();
         double first = lagOfTheLastBox(BOXES - 1);

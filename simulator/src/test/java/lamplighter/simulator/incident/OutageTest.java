@@ -16,6 +16,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutageTest extends Incident {
 
     @Test
+    void aBeatThatKeepsBeingRefusedLandsSoonAfterTheThrottleEnds() {
+        open(40, 0);
+        yard.store().throttle(1, seconds(1.5));
+        runFor(1.9);
+
+        assertThat(bystanders().stream()
+                        .filter(box -> secondsSince(lifeOf(box).lastBeatAt()) > 2.5)
+                        .count())
+                .isLessThan(10);
+    }
+
+    @Test
     void aBoxThatNeverWatchedSealsLongLeasesSoonAfterTheReturn() {
         open(8, 0, 8, lease(20));
         runFor(40);
