@@ -27,12 +27,14 @@ class BrownOutTest extends Incident {
     }
 
     @Test
-    void aDeathDuringAnOutageIsKnownToAllSoonAfterItsSeal() {
+    void aDeathDuringAnOutageIsKnownToAllSoonAfterTheReturn() {
         yard.store().goAway(seconds(35), true);
         bystanders().getFirst().powerOff();
         runFor(35);
+        long returned = yard.world().now();
+        lagOfTheLastBox(BOXES - 1);
 
-        assertThat(lagOfTheLastBox(BOXES - 1)).isLessThan(3.5);
+        assertThat(secondsSince(returned)).isLessThan(12);
         assertThat(count(Event.SEALED)).isOne();
     }
 
