@@ -12,7 +12,7 @@ class Crosser:
     """Has a zone of its own, and sees each change through before it makes the next."""
 
     def __init__(self, zone: str, console: Console, taken: Cue, seed: int, *, lapsing: bool) -> None:
-        """`taken` returns at the next write to the catalog. A `lapsing` wildcard is also removed and added again."""
+        """`taken` returns at a command's first write. A `lapsing` wildcard is also removed and added again."""
         self.name = f"name.{zone}.test"
         self.hostnames = [self.name, f"bystander.{zone}.test"]
         self._wildcard = f"*.{zone}.test"

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import re
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -17,6 +18,7 @@ from audit.recording.node import ADMIN_TOKEN, LAUNCHER, Node, StuckError, enviro
 COMMAND_LIMIT_S = 120
 ATTEMPTS = 5
 Cue = Callable[[], Awaitable[None]]
+_TAKEN = re.compile(r'"key":"catalog/head","client":"cli/(add|remove)","outcome":"applied"')
 
 
 class Console:
@@ -150,8 +152,8 @@ class Mover:
         await self.move(self.COLLECTED)
 
     async def taken(self) -> None:
-        """Returns at the next write to the catalog."""
+        """Returns once a `hosts add` or `remove` has written the catalog. Edges write it too, to finish a move."""
         with self._store_log.open() as log:
             log.seek(0, os.SEEK_END)
-            while "catalog/head" not in log.read():
+            while not _TAKEN.search(log.read()):
                 await asyncio.sleep(0.005)
