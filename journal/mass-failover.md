@@ -92,3 +92,15 @@ A rolling deploy at two boxes a second never fills the queue.
 **What is left.** A box waits 120 s at most, because its unit is killed at 150 s. In a lasting brown-out the last boxes then leave together, and made 3,200
 orphans in that run. Spreading that limit from 70 s on was worse. A 2 s lease asks 1,350 beats a second of 600 boxes, more than a brown-out takes, so
 56 to 94 boxes were still sealed in each draw. Slots that are given another heir also go to the back of its queue, however long they have been orphans.
+
+## A short lease in a brown-out
+
+Reference seed 17200059 at 004500b missed promise 6. Its storm sets a 2 s lease, stops every box during the first import, and browns the bucket out
+for 96 s. The last slots were first claimed over 80 s after they were opened.
+
+**A wrong guess.** Orphans seemed to pass from one leaving heir to the next, so a box was made to finish its claims before it drained. The seed
+failed just as before, and that was dropped without a commit.
+
+A count of requests showed the cause. A throttle stretched the lease only to 5 s, so beats, their copies and their read-backs took over 40% of the
+1,000 requests a second. Boxes kept lapsing, and a lapsed box makes no claim. Under a throttle the lease is now at least what keeps beats to 4% of the budget: 16.7 s
+at 600 boxes. The seed passes, narrowly, and seals 2 boxes instead of 51. Nothing changes under the default lease and budget, or for up to 180 boxes.

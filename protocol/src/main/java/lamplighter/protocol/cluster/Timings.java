@@ -34,6 +34,10 @@ public record Timings(Settings settings, int boxes) {
 
     private static final double BEATS_PER_LEASE = 4.5;
     private static final double BUDGET_SHARE_OF_BEATS = 0.36;
+    /** As a share of the lease. */
+    private static final double THROTTLED_BEAT_PERIOD = 0.3;
+
+    private static final double BUDGET_SHARE_OF_THROTTLED_BEATS = 0.04;
     private static final double BUDGET_SHARE_OF_POLLS = 0.03;
     private static final double BUDGET_SHARE_OF_WARY_POLLS = 0.05;
     private static final double BUDGET_SHARE_OF_FIRST_POLLS = 0.1;
@@ -67,12 +71,18 @@ public record Timings(Settings settings, int boxes) {
 
     /** The lease that a box states now: longer when the bucket is slow or throttling. */
     public Duration lease(Duration latency, boolean throttling) {
-        Duration wanted = Spans.max(Spans.times(lease(), throttling ? 2.5 : 1), Spans.times(latency, 6));
+        Duration wanted = Spans.max(throttling ? throttledLease() : lease(), Spans.times(latency, 6));
         return Duration.ofMillis(Spans.min(LONGEST_LEASE, wanted).toMillis());
     }
 
+    /** However short the lease that was asked for, a large fleet's beats must leave a browned-out bucket room for moves. */
+    private Duration throttledLease() {
+        double affordable = boxes / (THROTTLED_BEAT_PERIOD * BUDGET_SHARE_OF_THROTTLED_BEATS * settings.budget());
+        return Spans.max(Spans.times(lease(), 2.5), Spans.ofSeconds(affordable));
+    }
+
     public static Duration beatPeriod(Duration lease, boolean throttling) {
-        return Spans.times(lease, throttling ? 0.3 : 1 / BEATS_PER_LEASE);
+        return Spans.times(lease, throttling ? THROTTLED_BEAT_PERIOD : 1 / BEATS_PER_LEASE);
     }
 
     /** The part of a span, granted on one node's clock, that another may rely on by its own. */
