@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * An app with a port of its own, woken by its first request. It has at most one run at a time.
  *
  * <pre>
- * ASLEEP  -> WAKING   a request, unless it is backing off after a failure
+ * ASLEEP  -> WAKING   a request, once the last run's commits are settled, unless it is backing off after a failure
  * WAKING  -> AWAKE    it accepts a connection; the requests that waited go in
  * AWAKE   -> WAKING   it accepted none, so it is given a moment to do so again
  * any     -> ENDING   told to stop, killed, or too slow to listen
@@ -34,6 +34,7 @@ public final class OnDemandApp implements App, Runner.Listener {
 
     private static final System.Logger LOG = System.getLogger("lamplighter.app");
     private static final Duration KNOCK_GAP = Duration.ofMillis(4);
+    private static final Duration COMMIT_LOOK_GAP = Duration.ofMillis(10);
     private static final Duration DEAF_FOR = Duration.ofSeconds(2);
 
     private enum State {
@@ -59,6 +60,7 @@ public final class OnDemandApp implements App, Runner.Listener {
     private boolean hasListened;
     private @Nullable String failure;
     private Timer giveUp = Timer.NONE;
+    private Timer nextLook = Timer.NONE;
 
     private OnDemandApp(Host host, Tenure tenure, String name, Runnable changed) {
         launcher = host.launcher();
@@ -99,6 +101,10 @@ public final class OnDemandApp implements App, Runner.Listener {
             refuseWaiting(APP_FAILED, "The app failed, and is started again soon.");
             return;
         }
+        if (tenure.isSaving(name)) {
+            awaitLastCommits();
+            return;
+        }
         OptionalInt launched = launcher.launch(tenure, name, this);
         if (launched.isEmpty()) {
             refuseWaiting(Answers.OVERLOADED, "The box has no room for another app.");
@@ -109,6 +115,18 @@ public final class OnDemandApp implements App, Runner.Listener {
         hasListened = false;
         awaitListening(startTimeout);
         changed.run();
+    }
+
+    /** A commit of the last run must not land after the next has read its state. */
+    private void awaitLastCommits() {
+        nextLook.cancel();
+        nextLook = traffic.after(COMMIT_LOOK_GAP, () -> {
+            if (!tenure.isSaving(name)) {
+                takeWaiting().forEach(this::serve);
+            } else if (!waiting.isEmpty()) {
+                awaitLastCommits();
+            }
+        });
     }
 
     private void awaitListening(Duration patience) {

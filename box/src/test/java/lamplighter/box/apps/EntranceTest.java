@@ -20,8 +20,12 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import lamplighter.box.process.Runner;
+import lamplighter.protocol.ownership.Tenure;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.net.EventLoops;
@@ -39,14 +43,17 @@ class EntranceTest {
     private final HttpClient edge =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final FakeTenure tenure = new FakeTenure();
+    private final TrafficThread traffic = new TrafficThread(group.next());
+    private final AppMetrics metrics = new AppMetrics(new PrometheusRegistry());
     private HostedApps apps;
     private int port;
 
     private void open(Duration idle, Duration drain) throws IOException {
-        var traffic = new TrafficThread(group.next());
-        var metrics = new AppMetrics(new PrometheusRegistry());
-        apps = new HostedApps(
-                DemoApp.on("box-1", traffic, metrics), new Patience(LONG, idle, drain, LONG), traffic, null, metrics);
+        open(DemoApp.on("box-1", traffic, metrics), idle, drain);
+    }
+
+    private void open(App.Factory factory, Duration idle, Duration drain) throws IOException {
+        apps = new HostedApps(factory, new Patience(LONG, idle, drain, LONG), traffic, null, metrics);
         port = Relay.toApps(group, Limits.BOX, new Entrance(tenure::gate, apps, traffic, metrics, MAX_REQUESTS))
                 .listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .getPort();
@@ -56,6 +63,32 @@ class EntranceTest {
     void close() {
         edge.shutdownNow();
         var _ = group.shutdownGracefully(0, 1, SECONDS);
+    }
+
+    @Test
+    void anAppIsNotWokenWhileACommitOfItsLastRunMayLand() throws Exception {
+        var launches = new Semaphore(0);
+        var launcher = new Launcher() {
+            @Override
+            public OptionalInt launch(Tenure of, String app, Runner.Listener listener) {
+                launches.release();
+                return OptionalInt.of(1);
+            }
+
+            @Override
+            public void stop(int run) {}
+
+            @Override
+            public void kill(int run) {}
+        };
+        open(new OnDemandApp.Host(launcher, LONG, traffic, metrics), LONG, LONG);
+        tenure.saving = true;
+
+        var _ = send("GET", "shop");
+
+        assertThat(launches.tryAcquire(2, SECONDS)).isFalse();
+        tenure.saving = false;
+        assertThat(launches.tryAcquire(30, SECONDS)).isTrue();
     }
 
     @Test

@@ -16,6 +16,7 @@ import lamplighter.protocol.ownership.Tenure;
 final class FakeTenure implements Tenure {
     volatile boolean open = true;
     volatile boolean leaseRunning = true;
+    volatile boolean saving;
 
     private final Map<String, byte[]> states = new ConcurrentHashMap<>();
     private final BlockingQueue<Consumer<Commit>> commits = new LinkedBlockingQueue<>();
@@ -43,6 +44,11 @@ final class FakeTenure implements Tenure {
     @Override
     public byte[] state(String app) {
         return states.get(app);
+    }
+
+    @Override
+    public boolean isSaving(String app) {
+        return saving;
     }
 
     @Override

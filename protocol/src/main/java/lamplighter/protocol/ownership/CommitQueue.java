@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.time.LocalTick;
@@ -57,6 +59,9 @@ final class CommitQueue {
     private final Map<String, Entry> sent = new LinkedHashMap<>();
     private final Map<String, LocalTick> nextAllowed = new HashMap<>();
 
+    /** The apps in {@link #waiting} or {@link #sent}, for other threads. */
+    private final Set<String> unsettled = ConcurrentHashMap.newKeySet();
+
     CommitQueue(Context context) {
         this.context = context;
     }
@@ -65,7 +70,13 @@ final class CommitQueue {
         return waiting.isEmpty();
     }
 
+    /** Any thread may ask. */
+    boolean has(String app) {
+        return unsettled.contains(app);
+    }
+
     void add(String app, byte[] state, Consumer<Tenure.Commit> outcome) {
+        unsettled.add(app);
         Entry entry = waiting.computeIfAbsent(app, _ -> new Entry(state));
         entry.state = state;
         if (!entry.callers.isEmpty() && entry.callers.getFirst().answered) {
@@ -128,6 +139,7 @@ final class CommitQueue {
         for (String app : apps) {
             Entry entry = waiting.remove(app);
             if (entry != null) {
+                forgetSettled();
                 entry.answer(entry.exposed ? Tenure.Commit.UNKNOWN : Tenure.Commit.FENCED);
             }
         }
@@ -140,6 +152,11 @@ final class CommitQueue {
     private void answerSent(Tenure.Commit result) {
         List<Entry> all = List.copyOf(sent.values());
         sent.clear();
+        forgetSettled();
         all.forEach(entry -> entry.answer(result));
+    }
+
+    private void forgetSettled() {
+        unsettled.removeIf(app -> !waiting.containsKey(app) && !sent.containsKey(app));
     }
 }

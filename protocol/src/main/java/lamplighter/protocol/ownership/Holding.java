@@ -1,5 +1,7 @@
 package lamplighter.protocol.ownership;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
@@ -35,6 +37,10 @@ public final class Holding implements Tenure {
     private final Estate estate;
     private final Context context;
     private final CommitQueue commits;
+
+    /** The app of each commit that has yet to reach the protocol thread. */
+    private final Queue<String> onTheirWay = new ConcurrentLinkedQueue<>();
+
     private volatile Binding binding;
     private volatile Phase phase = Phase.OPEN;
     private ETag tag;
@@ -84,11 +90,17 @@ public final class Holding implements Tenure {
     }
 
     @Override
+    public boolean isSaving(String app) {
+        return onTheirWay.contains(app) || commits.has(app); // In this order, which is a commit's.
+    }
+
+    @Override
     public void commit(String app, byte[] state, Consumer<Commit> outcome) {
         if (state.length > Binding.MAX_STATE_BYTES) {
             throw new IllegalArgumentException(
                     "a state of %d bytes is over the limit of %d".formatted(state.length, Binding.MAX_STATE_BYTES));
         }
+        onTheirWay.add(app);
         estate.agentsThread().execute(() -> {
             if (isOwned()) {
                 commits.add(app, state, outcome);
@@ -96,6 +108,7 @@ public final class Holding implements Tenure {
             } else {
                 outcome.accept(Commit.FENCED);
             }
+            onTheirWay.remove(app);
         });
     }
 

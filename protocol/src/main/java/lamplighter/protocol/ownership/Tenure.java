@@ -23,6 +23,9 @@ public interface Tenure {
     /** The app's state as last known to be saved, or null before its first commit. */
     byte @Nullable [] state(String app);
 
+    /** Whether one of the app's commits may yet change its state, even one that was answered as unknown. */
+    boolean isSaving(String app);
+
     /**
      * Replaces the app's state, of at most {@link Binding#MAX_STATE_BYTES}. Commits that wait together share one write,
      * in which each app's latest wins. The callback runs on the protocol thread, within about 20 s.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.Failure;
 import org.junit.jupiter.api.Test;
 
 /** An app's state is written at most ten times a second, however often it commits and whoever shares its slot. */
@@ -55,6 +56,25 @@ class CommitRateTest {
         desk.bench.runFor(Duration.ofSeconds(1));
         assertThat(outcomes).hasSize(SECONDS * 1000).containsOnly(Tenure.Commit.SAVED);
         assertThat(desk.state("shop.example")).isEqualTo(Integer.toString(SECONDS * 1000));
+    }
+
+    @Test
+    void aCommitIsStillBeingSavedAfterItsCallerIsToldUnknown() {
+        desk.add("shop.example", "shop");
+        desk.startBoxes("a");
+        Tenure tenure = desk.serving("shop.example");
+        desk.bench.failWith(new Failure(Failure.Kind.UNAVAILABLE, "away"));
+
+        tenure.commit("shop", "1".getBytes(UTF_8), outcomes::add);
+
+        assertThat(tenure.isSaving("shop")).isTrue();
+        desk.bench.runFor(Duration.ofSeconds(21));
+        assertThat(outcomes).containsExactly(Tenure.Commit.UNKNOWN);
+        assertThat(tenure.isSaving("shop")).isTrue();
+        assertThat(tenure.isSaving("blog")).isFalse();
+        desk.bench.failWith(null);
+        desk.bench.runUntil(() -> !tenure.isSaving("shop"));
+        assertThat(tenure.state("shop")).asString(UTF_8).isEqualTo("1");
     }
 
     @Test
