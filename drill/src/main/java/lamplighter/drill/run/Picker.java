@@ -54,9 +54,11 @@ final class Picker {
         Set<String> heirs = last.stream()
                 .flatMap(box -> stage.observer().directory().heirsOf(box).stream())
                 .collect(Collectors.toSet());
+        // A box that started during an outage, and was not part of it, would rightly seal all the others.
+        boolean evenIfDown = action == Action.CUT_BUCKET && target.share() == 1;
         return stage.fleet().machines(target.role()).stream()
                 .filter(machine -> target.covers(machine.pool()))
-                .filter(action.hitsProcess() ? Machine::isFree : Machine::isRunning)
+                .filter(machine -> action.hitsProcess() ? machine.isFree() : evenIfDown || machine.isRunning())
                 .flatMap(machine -> victimsOn(machine, action))
                 .filter(victim -> target.pick() != Pick.HEIRS_OF_LAST || !Collections.disjoint(victim.names(), heirs))
                 .toList();
