@@ -120,3 +120,9 @@ again, up to 30 s later.
 | Dates from 128 names on, and only a stale place is reused | Chosen. Below that, the object and the traffic are as before: seeds 1 to 1,000 kept their fingerprint. |
 
 An edge of an earlier release renews no date, so it can still be dropped from a full directory.
+
+## A refusal in a clean drain
+
+`EdgeIT` once got 503 `box-silent` during a drain, on busy cores. A drained box's last word both ends its lease and drops its slots. The edge applied the
+first and then the second, and another thread could route in between. The simulator has one thread, and cannot see this. A shorter lease is now applied
+after the slots, and a reader that finds the lease over checks that its route is still current. The test in `RouterTest` failed 18 times of 20 before.

@@ -46,3 +46,11 @@ test program's own start (medians of 200).
   a start after its caller has died, so the next guard ends it before starting anything.
 - **A driver's address passed to another app.** Refusing every port but `$PORT` would have broken drivers that work. Watching only
   this box's starts misses other agents and other containers. A `list` after each new connection covers all of them.
+
+## A commit that outlives its run
+
+The audit saw a stored count fall, from 365 to 360. An idle app had been stopped with a commit in flight. Its next run, on the same box and generation,
+read the old state, and then the commit landed. Nothing confirmed was lost, but an app that deletes what its state does not name would be hurt.
+
+Making the state's `GET` wait would have added a way to fail, and left the library's callers out. So the wake waits instead, for as long as the
+slot's queue holds a commit of that app, even one that was answered as unknown. A handover already waited for that queue.
