@@ -45,6 +45,33 @@ Failed requests were higher in each pair. They probably follow which hot hostnam
 Against 0.1.0, three runs each: witnessed p99 was 4.34 to 4.53 s and is 4.39 to 4.44 s, and a witnessed pool took 10.1 to 10.6 s and takes 9.9 to 10.0 s.
 In `short-outages`, 0.1.0 failed about 14,500 reads a run, and served everything 2.8 to 4.7 s after the longer outages. 2d328b0 failed none, and took 1.6 to 1.8 s.
 
+## The same, for release 0.3.0
+
+All were measured by the drill of the newer side. The host was sometimes busy.
+
+| | B1 | b604a89 | B2 | b604a89 | B3 | b604a89 |
+|---|---|---|---|---|---|---|
+| 100 silent deaths, dark p99 | 8.91 | 8.67 | 9.23 | 8.73 | 8.97 | 8.82 |
+| longest | 16.6 | 11.2 | 16.8 | 10.7 | 16.1 | 10.9 |
+| A pool of 200, all rebound | 21.4 | 13.4 | 21.5 | 13.4 | 21.8 | 13.3 |
+| Cold start | 81.9 | 20.8 | 81.3 | 21.0 | 81.5 | 20.8 |
+| New edge, the slowest | 6.7 | 3.4 | 5.8 | 2.6 | 5.0 | 3.0 |
+| Failed requests of 330,000 | 8,146 | 11,810 | 10,178 | 11,213 | 11,437 | 10,909 |
+
+Failed requests have now been higher than the baseline's in five pairs of six, and that is unexplained.
+
+| three runs each | 0.2.0 | 0.3.0 (5852315; b658d80 for outages) |
+|---|---|---|
+| Witnessed p99 | 4.48, 4.81, 4.29 | 4.36, 4.55, 4.47 |
+| Witnessed pool | 9.9, 9.6, 9.7 | 9.6, 9.8, 9.9 |
+| Bucket requests a second during those deaths | 354, 351, 366 | 432, 438, 442 |
+| All served after a 12 s outage | 1.63, 1.75, 1.78 | 1.65, 1.58, 1.74 |
+| After a 15 s outage | 1.62, 1.53, 2.03 | 1.48, 1.73, 1.63 |
+| Longest read in a 5 s outage, the drill's surveys included | 0.09, 0.11, 0.05 | 0.42, 0.33, 0.07 |
+| Bucket requests a second in `short-outages` | 462, 461, 459 | 482, 492, 490 |
+
+The extra requests during deaths match the closer polls that now follow a departure. Those in `short-outages` were not traced.
+
 ## Where a silent death's time goes
 
 On separate machines, at 8499e60, in seconds:
