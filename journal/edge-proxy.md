@@ -50,9 +50,9 @@ at 3%. That left little to tune. Variants, in requests per CPU-second over four 
 
 One change was kept: a short request or reply is written as one piece, and headers that a box has checked are not checked again. The
 ratio of medians to nginx at 40,000 hostnames went from 0.86 to 1.00, and to Caddy from 2.9 to 4.0. The ranges before and after overlap, so
-part of that is noise. The figures in `docs/edge.md` are from commit 509ed63, before `Lender`.
+part of that is noise. The figures in `docs/edge.md` are from commit 509ed63, before `ConnectionAcquirer`.
 
-A later check with `Lender`, at f70933b, ran while the machine was saturated: the edge and nginx got half a core or less of their two, and
+A later check with `ConnectionAcquirer`, at f70933b, ran while the machine was saturated: the edge and nginx got half a core or less of their two, and
 served 2,400 to 5,500 requests a second. The medians of three runs were 7,710 for the edge, 11,988 for nginx and 4,070 for Caddy, or 0.64×
 and 1.9×. A starved JVM that had not finished compiling would explain that, but it has not been confirmed on a quiet machine.
 
@@ -65,7 +65,7 @@ each client had four set aside.
 |---|---|
 | Fixed shares: 12,800 clients and 3,600 connections to boxes | Fewer than the 4,800 pairs of a loop and a box at the reference size, so steady traffic would keep redialling. Not built. |
 | A bound on connections to each box | Streams would starve the requests behind them. Not built. |
-| **One budget, in which idle connections give way to clients** | A second queue in `Lender`, for lines that found no room. |
+| **One budget, in which idle connections give way to clients** | A second queue in `ConnectionAcquirer`, for lines that found no room. |
 
 Most of a release was then handshakes, since the second request for a box dialled while the first had its one connection. A held request now
 waits a sixteenth of its age, up to 0.5 s, for a busy connection. One edge, 300 boxes, about 9,800 held, two outages each:
@@ -104,7 +104,7 @@ The load makes these fit only for comparing within a column. The start-up cache 
 - **Descriptors.** Pools are per event loop, so 3,000 boxes and 16 loops could have kept 48,000 idle connections. The pools now share one
   budget, and the default is at most eight loops.
 - **Handshake storms.** At first each request without an idle connection dialled its own. After a bucket outage at 600 boxes, the released
-  requests started thousands of handshakes, whose delay started more. `Lender` now queues them behind a few dials.
+  requests started thousands of handshakes, whose delay started more. `ConnectionAcquirer` now queues them behind a few dials.
 
 ## A full directory of edges
 

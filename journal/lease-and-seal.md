@@ -35,7 +35,7 @@ A beat stored just before an outage is first seen just after it. The watch then 
 | A clock carried in the roster, advanced by each writer | It loses the whole outage for a box that first sees the last revision afterwards, which is the case to solve. Not built. |
 | The beat says how long after a read of revision R it was sent. Whoever saw a later revision knows a moment after that read. | About 80 bytes a beat. No use to a box that was not following the roster. |
 
-We built the third (`Landmarks`). It rests on elapsed time and the order of revisions alone. With the checker's allowance removed,
+We built the third (`RevisionClock`). It rests on elapsed time and the order of revisions alone. With the checker's allowance removed,
 10 of 6,000 seeds failed at first:
 
 - Two were early seals, both after a step of the store's clock. In one, a box's clock had stood still, so it understated its

@@ -65,7 +65,7 @@ It was no livelock. The fleet made orphans faster than the bucket could rebind t
 - A warden counted the time since its last listing against every beat, and expected the pace of a sound bucket. One slow listing made nearly
   all boxes overdue, and a single box was named heir to 10,398 slots.
 
-Draining boxes now queue (`Exits`), and a beat is judged as of when it was last seen. Each row is the same five draws of latency, simulated with a
+Draining boxes now queue (`ShutdownQueue`), and a beat is judged as of when it was last seen. Each row is the same five draws of latency, simulated with a
 temporary probe. We chose among the rows on those draws. The checker excuses an orphan while no box has been willing for as long, and the last column does not.
 
 | | misses | longest orphan, by the checker | most released at once | longest of any |

@@ -64,7 +64,7 @@ All figures are simulated, with a temporary probe in the checker. Slack is the t
 
 Over 36 reference seeds from 8500059, the four least slacks went from -6.3, -5.9, 5.2 and 7.7 s to -1.5, 5.5, 7.5 and 8.4 s. The quiet load did not change.
 
-**That was not enough.** After a long outage the roster itself had only -1 to 5 s of slack, because `Grace` discounts slow and
+**That was not enough.** After a long outage the roster itself had only -1 to 5 s of slack, because `OutageGrace` discounts slow and
 throttled time. Counting such time for more gained about 3 s, but sealed half as many boxes again in the last incident, so it was dropped.
 The storm of 8500063 adds a deploy and dead edges to a flapping brown-out. With five different draws of latency it missed five times before, by up to 15 s,
 and three times after, by up to 6 s. Its longest orphan went from 38 to 48 s.

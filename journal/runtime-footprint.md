@@ -11,7 +11,7 @@ with the demo app, 67 hostnames a box and three edges. PSS comes from `/proc/PID
 
 ## The start-up cache
 
-The launcher runs `Rehearsal`, a whole fleet in one JVM, once for each build, and keeps the JVM's AOT cache of it. That
+The launcher runs `AotTrainingRun`, a whole fleet in one JVM, once for each build, and keeps the JVM's AOT cache of it. That
 takes about 20 s and 49 MB.
 
 | | agent, PSS | guard, PSS | `status` |

@@ -10,7 +10,7 @@ together, with the deadlines.
   a time.
 - **A few kinds of fault per seed,** in clusters, aimed at the warden, the last claimant or the last victim.
 - **Each roster is decoded once per run,** through `Context.decoder`. Decoding was 45% of the CPU at 600 boxes.
-- **Planted bugs steer the faults.** Four of the first 21 escaped their checker for 1,000 seeds. With `Plot`, which joins
+- **Planted bugs steer the faults.** Four of the first 21 escaped their checker for 1,000 seeds. With `CombinedFault`, which joins
   faults, with delays in one direction only, and with two of them given to the checker that speaks first, each was caught
   within 70 seeds.
 
@@ -20,7 +20,7 @@ The first 1,000 seeds had 22 missed deadlines, and no break of safety.
 
 | what happened | cause | fix |
 |---|---|---|
-| No seal for minutes after the store's clock stepped back. | The stamp lay in the future. | `Silence` moves the stamp back with the clock. |
+| No seal for minutes after the store's clock stepped back. | The stamp lay in the future. | `BeatAge` moves the stamp back with the clock. |
 | Dead wardens went unnoticed while an operator added hostnames. | Any write of the roster counted as a pulse. | Only wardens' writes count. |
 | With a 20 s lease, a death took over 45 s when the wardens died just before the seal. | Each new warden began its watch afresh. | `Logbook` hands the watch on; `Lookout` starts one before a takeover. |
 | A volunteer stood down after an outage, or after a restart, and waited out its own pulse. | It took its own write for another warden's. | `RosterFollower.isKeptHere`. |
@@ -39,11 +39,11 @@ tests passed by luck.
 
 | what happened | cause | fix |
 |---|---|---|
-| **A live box was sealed while it served.** | Its clock had stood still in an earlier incarnation, so its beats dated themselves a minute early. Two steps of the store's clock cancelled out, and the warden believed it steady. | `Landmarks` forgets everything when two reads show a jump. |
+| **A live box was sealed while it served.** | Its clock had stood still in an earlier incarnation, so its beats dated themselves a minute early. Two steps of the store's clock cancelled out, and the warden believed it steady. | `RevisionClock` forgets everything when two reads show a jump. |
 | A dead box returned to the roster. | Its first beat landed 190 s late, after 256 other deaths. | A beat that was sent over a lease ago admits nobody. |
-| An orphan waited 63 s in overlapping deploys of 600 boxes. | Each reassignment of a slot lengthened the schedule of claims. | `Turns` plans for at most one move of every slot. |
-| The fleet halted on a sound bucket. | An overtaken beat landed after its key was collected, on a store whose `If-Match` creates. Its box saw its number go back. | `Strays` remembers which numbers never landed. |
-| A live box was sealed after an outage, under a tight throttle: 19 of 300 runs of one incident. | A warden earned its grace in the 2 s before `Climate` calls it throttling. | Any throttling in the last 5 s counts, and none before: 0 of 300. |
+| An orphan waited 63 s in overlapping deploys of 600 boxes. | Each reassignment of a slot lengthened the schedule of claims. | `MovePacer` plans for at most one move of every slot. |
+| The fleet halted on a sound bucket. | An overtaken beat landed after its key was collected, on a store whose `If-Match` creates. Its box saw its number go back. | `SupersededBeats` remembers which numbers never landed. |
+| A live box was sealed after an outage, under a tight throttle: 19 of 300 runs of one incident. | A warden earned its grace in the 2 s before `BucketHealth` calls it throttling. | Any throttling in the last 5 s counts, and none before: 0 of 300. |
 | `recover` never ended. | Each stray beat cost another 22 s. If an old disk undid its halt, it barred new members for ever. | Two passes are enough, and it fails once its halt or a bar is undone. |
 | An edge refused everything after a second `recover`. | With the store's clock behind, the new catalog was one version on, and looked like a rival history. | `recover` skips a version. |
 | No seal while a warden pulsed. | It could write the roster, but not list, read or beat. | A stalled warden does not pulse. |

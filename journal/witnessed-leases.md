@@ -27,7 +27,7 @@ starts its wait again, so that a paused edge does not condemn every box that it 
 
 On separate machines, 100 deaths had a p99 of 4.73 s, against 9.06 s without witnesses on the same fleet. Outages of 12 s and
 15 s failed no read and delayed none by more than 0.2 s. No promise was broken, so it ships, off by default. It is three classes in the package
-`witness`; the core meets it in `Heart.allowsUntil` and in `Sealer`.
+`witness`; the core meets it in `BeatWriter.allowsUntil` and in `Sealer`.
 
 At 3,000 boxes, 33 of 36 deaths took 5.0 s or less, and the worst 6.5 s.
 

@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import lamplighter.box.apps.App;
 import lamplighter.box.apps.AppMetrics;
-import lamplighter.box.apps.Entrance;
 import lamplighter.box.apps.HostedApps;
+import lamplighter.box.apps.RequestGate;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.node.HostPort;
@@ -68,7 +68,7 @@ public final class Agent implements AutoCloseable {
         Supplier<Gate> gate = () -> made.join().gate();
         apps = new HostedApps(kind.create(metrics, gate), settings.patience(), traffic, guard, metrics);
         relay = Relay.toApps(
-                traffic.loop(), Limits.BOX, new Entrance(gate, apps, traffic, metrics, settings.maxRequests()));
+                traffic.loop(), Limits.BOX, new RequestGate(gate, apps, traffic, metrics, settings.maxRequests()));
         var identity = Identity.generate();
         var port = new BoxPort(
                 identity,

@@ -3,7 +3,7 @@ package lamplighter.box;
 import java.net.InetSocketAddress;
 import java.time.Clock;
 import java.util.Objects;
-import lamplighter.box.apps.Patience;
+import lamplighter.box.apps.AppTimeouts;
 import lamplighter.node.HostPort;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.s3.S3Config;
@@ -22,7 +22,7 @@ public record AgentSettings(
         @Nullable HostPort advertise,
         S3Config bucket,
         Clock wallClock,
-        Patience patience,
+        AppTimeouts patience,
         int maxRequests) {
 
     /**

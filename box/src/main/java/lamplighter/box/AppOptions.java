@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import lamplighter.box.apps.Patience;
+import lamplighter.box.apps.AppTimeouts;
 import lamplighter.box.apps.Ports;
 import lamplighter.box.process.AppUser;
 import lamplighter.box.process.RunnerSettings;
@@ -83,31 +83,31 @@ final class AppOptions {
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "An app without requests for this long is put to sleep (default: 5m).")
-    private Duration idleTimeout = Patience.DEFAULT.idle();
+    private Duration idleTimeout = AppTimeouts.DEFAULT.idle();
 
     @Option(
             names = "--drain-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "How long requests may take to finish when their app moves (default: 10s).")
-    private Duration drainTimeout = Patience.DEFAULT.drain();
+    private Duration drainTimeout = AppTimeouts.DEFAULT.drain();
 
     @Option(
             names = "--start-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "How long an app may take to listen (default: 30s).")
-    private Duration startTimeout = Patience.DEFAULT.start();
+    private Duration startTimeout = AppTimeouts.DEFAULT.start();
 
     @Option(
             names = "--stop-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
             description = "How long an app may take to exit when asked, before it is killed (default: 3s).")
-    private Duration stopTimeout = Patience.DEFAULT.stop();
+    private Duration stopTimeout = AppTimeouts.DEFAULT.stop();
 
-    Patience patience() {
-        return new Patience(startTimeout, idleTimeout, drainTimeout, stopTimeout);
+    AppTimeouts patience() {
+        return new AppTimeouts(startTimeout, idleTimeout, drainTimeout, stopTimeout);
     }
 
     /** Empty for the demo app. */

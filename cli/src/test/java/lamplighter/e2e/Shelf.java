@@ -18,8 +18,8 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.s3.AwsEnvironment;
 import lamplighter.s3.Location;
@@ -58,7 +58,7 @@ public final class Shelf implements AutoCloseable {
 
     /** Replaces the object, whoever else is writing it. It keeps a binding's generation, or the store would refuse. */
     public void overwrite(String key, String body) {
-        Pursuit.Outcome outcome;
+        ConditionalWrite.Outcome outcome;
         do {
             GetResult.Found found =
                     call(context -> Futures.object(context, key)).orElseThrow();
@@ -69,7 +69,7 @@ public final class Shelf implements AutoCloseable {
                     : OptionalLong.empty();
             outcome = call(
                     context -> Futures.write(context, new Write(key, found.tag(), body.getBytes(UTF_8), generation)));
-        } while (outcome instanceof Pursuit.Lost);
+        } while (outcome instanceof ConditionalWrite.Lost);
     }
 
     public void create(String key, byte[] body) {

@@ -7,7 +7,7 @@ import lamplighter.edge.admin.Changes;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.operator.Assignment;
-import lamplighter.protocol.operator.Caretaker;
+import lamplighter.protocol.operator.CatalogMaintenance;
 import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.operator.Progress;
 
@@ -25,7 +25,7 @@ final class CatalogChanges implements Changes {
     }
 
     void startUpkeep(CatalogFollower catalog) {
-        context.scheduler().execute(new Caretaker(context, catalog, changes)::start);
+        context.scheduler().execute(new CatalogMaintenance(context, catalog, changes)::start);
     }
 
     @Override

@@ -3,8 +3,8 @@ package lamplighter.edge;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import lamplighter.edge.proxy.HeldRequests;
 import lamplighter.edge.proxy.TrustedProxies;
-import lamplighter.edge.proxy.WaitingRoom;
 import lamplighter.node.Durations;
 import lamplighter.node.Parsing;
 import lamplighter.transport.http.Limits;
@@ -113,8 +113,8 @@ final class ProxyOptions {
     }
 
     /** By default a sixteenth of the connections stay free for hostnames that need not wait. */
-    WaitingRoom waitingRoom() {
-        return new WaitingRoom(held != null ? held : Math.clamp(connections() * 15L / 16, 1, MOST_HELD), holdTimeout);
+    HeldRequests waitingRoom() {
+        return new HeldRequests(held != null ? held : Math.clamp(connections() * 15L / 16, 1, MOST_HELD), holdTimeout);
     }
 
     private int connections() {

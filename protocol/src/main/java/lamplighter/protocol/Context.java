@@ -4,16 +4,21 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import lamplighter.protocol.bucket.Bucket;
-import lamplighter.protocol.bucket.Climate;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 
 /** All that a state machine is handed from outside. Only start-up code and the simulator make one, once per node. */
 public record Context(
-        Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events, Climate climate, Decoder decoder) {
+        Scheduler scheduler,
+        Bucket bucket,
+        RandomGenerator random,
+        Events events,
+        BucketHealth bucketHealth,
+        Decoder decoder) {
     public Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events) {
-        this(scheduler, bucket, random, events, new Climate(), Json::decode);
+        this(scheduler, bucket, random, events, new BucketHealth(), Json::decode);
     }
 
     public LocalTick now() {

@@ -9,7 +9,7 @@ public final class Scope {
 
     public Scope(Context outer) {
         var scoped = new WhileOpen(outer);
-        context = new Context(scoped, scoped, outer.random(), outer.events(), outer.climate(), outer.decoder());
+        context = new Context(scoped, scoped, outer.random(), outer.events(), outer.bucketHealth(), outer.decoder());
     }
 
     public Context context() {
@@ -37,7 +37,7 @@ public final class Scope {
         };
     }
 
-    private final class WhileOpen extends Interception {
+    private final class WhileOpen extends InterceptedContext {
         WhileOpen(Context outer) {
             super(outer);
         }

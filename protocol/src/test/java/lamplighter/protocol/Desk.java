@@ -16,8 +16,8 @@ import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.operator.AppReport;
 import lamplighter.protocol.operator.Assignment;
-import lamplighter.protocol.operator.Explanation;
 import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.operator.Init;
 import lamplighter.protocol.operator.Progress;
@@ -75,8 +75,8 @@ public final class Desk {
                 .toList();
     }
 
-    public Explanation explain(String hostname) {
-        return bench.await(Explanation.ofHostname(context, hostname));
+    public AppReport explain(String hostname) {
+        return bench.await(AppReport.ofHostname(context, hostname));
     }
 
     public Status status() {

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.simulator.scenario.Performance;
 import lamplighter.simulator.scenario.Scenario;
+import lamplighter.simulator.scenario.ScenarioRun;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -57,7 +57,7 @@ final class ScenarioCommand implements Callable<Integer> {
         boolean kept = true;
         for (Path file : files) {
             long began = System.nanoTime();
-            Performance.Report report = prepare(file, out).run();
+            ScenarioRun.Report report = prepare(file, out).run();
             out.printf(
                     "%s, modelled in %d s%n",
                     file, Duration.ofNanos(System.nanoTime() - began).toSeconds());
@@ -69,7 +69,7 @@ final class ScenarioCommand implements Callable<Integer> {
         return kept ? 0 : 1;
     }
 
-    private Performance prepare(Path file, PrintWriter out) {
+    private ScenarioRun prepare(Path file, PrintWriter out) {
         try {
             Scenario read = Scenario.read(file);
             Scenario scenario = read.resized(
@@ -83,7 +83,7 @@ final class ScenarioCommand implements Callable<Integer> {
             for (var setting : wanted.entrySet()) {
                 settings = with(settings, setting.getKey(), setting.getValue());
             }
-            return new Performance(
+            return new ScenarioRun(
                     scenario,
                     requireNonNullElse(seed, scenario.seed()),
                     slots == null ? CatalogHead.DEFAULT_SLOTS : Integer.parseInt(slots),

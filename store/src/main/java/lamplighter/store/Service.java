@@ -8,7 +8,7 @@ import lamplighter.store.http.Handler;
 import lamplighter.store.s3.Buckets;
 import lamplighter.store.s3.SignedRequest;
 
-/** Sends each request to the control API or, once its signature is checked, on a {@link Journey} to the buckets. */
+/** Sends each request to the control API or, once its signature is checked, on a {@link FaultedRequest} to the buckets. */
 final class Service implements Handler {
     private final StoreConfig config;
     private final Buckets buckets;
@@ -38,7 +38,7 @@ final class Service implements Handler {
                 head, config.credentials(), config.domain(), config.clock().instant());
         return new Call(
                 request.bodyLimit(),
-                (raw, exchange) -> new Journey(
+                (raw, exchange) -> new FaultedRequest(
                                 buckets, injector, stats, exchange, client, request.operation(), request.open(raw))
                         .start());
     }

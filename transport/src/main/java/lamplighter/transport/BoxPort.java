@@ -21,7 +21,7 @@ import lamplighter.protocol.link.ToEdge;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.LinkChannel;
-import lamplighter.transport.net.Quiet;
+import lamplighter.transport.net.DiscardingHandler;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
 import lamplighter.transport.tls.MutualTls;
@@ -58,7 +58,7 @@ public final class BoxPort {
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
         return relay.listen(address, channel -> {
             var lobby = new Lobby(channel);
-            channel.pipeline().addLast(lobby, new Quiet());
+            channel.pipeline().addLast(lobby, new DiscardingHandler());
             Future<String> peer = tls.handshake(channel);
             peer.addListener(_ -> {
                 if (peer.isSuccess()) {

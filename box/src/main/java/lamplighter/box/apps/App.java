@@ -5,7 +5,7 @@ import lamplighter.protocol.ownership.Tenure;
 /** One app under one tenure, awake or asleep. */
 public interface App {
     /** Answers an admitted request, waking first if need be. */
-    void serve(Visit visit);
+    void serve(AdmittedRequest visit);
 
     /** The tenure has closed: refuses the requests that the app has not seen, so that its next owner gets them. */
     void turnAwayWaiting();

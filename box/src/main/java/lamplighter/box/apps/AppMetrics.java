@@ -8,13 +8,13 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Locale;
 import lamplighter.node.Meters;
 import lamplighter.protocol.ownership.Tenure;
-import lamplighter.transport.http.Tally;
+import lamplighter.transport.http.AnswerCounter;
 
 /** What happens to a box's requests and apps. No metric has a label for the app or the hostname. */
 public final class AppMetrics {
     private final Counter requests;
     private final Gauge inFlight;
-    private final Tally tally;
+    private final AnswerCounter tally;
     private final Counter wakes;
     private final Histogram wakeTime;
     private final Counter crashes;
@@ -24,7 +24,7 @@ public final class AppMetrics {
     public AppMetrics(PrometheusRegistry registry) {
         var meters = new Meters(registry, "lamplighter_");
         requests = meters.counter("requests", "Requests that the gate admitted.");
-        tally = new Tally(
+        tally = new AnswerCounter(
                 meters.counter("refusals", "Requests that no app saw.", "reason"),
                 meters.counter("request_failures", "Requests that an app may have seen, unanswered.", "status"));
         wakes = meters.counter("wakes", "Apps woken.");
@@ -50,7 +50,7 @@ public final class AppMetrics {
         inFlight.set(nowInFlight);
     }
 
-    Tally tally() {
+    AnswerCounter tally() {
         return tally;
     }
 

@@ -48,7 +48,7 @@ public final class DemoApp implements App {
     }
 
     @Override
-    public void serve(Visit visit) {
+    public void serve(AdmittedRequest visit) {
         if (!awake) {
             awake = true;
             metrics.woke(0);
@@ -71,7 +71,7 @@ public final class DemoApp implements App {
         }
     }
 
-    private void addOne(Visit visit, long saved) {
+    private void addOne(AdmittedRequest visit, long saved) {
         issued = Math.max(issued, saved) + 1;
         long count = issued;
         tenure.commit(
@@ -86,7 +86,7 @@ public final class DemoApp implements App {
                 }));
     }
 
-    private void answer(Visit visit, long count) {
+    private void answer(AdmittedRequest visit, long count) {
         byte[] body = Json.encode(new Answer(name, box, tenure.generation(), count));
         var response = new DefaultFullHttpResponse(HTTP_1_1, OK, Unpooled.wrappedBuffer(body, new byte[] {'\n'}));
         response.headers().set(CONTENT_TYPE, APPLICATION_JSON);

@@ -14,19 +14,19 @@ final class HeldReplies {
     private static final Duration LOOK_EVERY = Duration.ofMillis(25);
 
     private final Scheduler scheduler;
-    private final Map<Visit, LocalTick> deadlines = new LinkedHashMap<>();
+    private final Map<AdmittedRequest, LocalTick> deadlines = new LinkedHashMap<>();
     private boolean looking;
 
     HeldReplies(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    void add(Visit visit) {
+    void add(AdmittedRequest visit) {
         deadlines.putIfAbsent(visit, scheduler.now().plus(LONGEST_HOLD));
         lookLater();
     }
 
-    void remove(Visit visit) {
+    void remove(AdmittedRequest visit) {
         deadlines.remove(visit);
     }
 
@@ -44,7 +44,7 @@ final class HeldReplies {
             if (visit.isAllowed()) {
                 deadlines.remove(visit);
                 visit.exchange().resumeReply();
-            } else if (visit.length() == Visit.Length.ENDLESS || deadline.isBefore(now)) {
+            } else if (visit.length() == AdmittedRequest.Length.ENDLESS || deadline.isBefore(now)) {
                 visit.failForLapse();
             }
         });

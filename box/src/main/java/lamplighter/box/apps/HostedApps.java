@@ -18,19 +18,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HostedApps implements Apps {
     private final App.Factory factory;
-    private final Patience patience;
+    private final AppTimeouts patience;
     private final Scheduler traffic;
     private final @Nullable GuardLink guard;
     private final AppMetrics metrics;
 
     /** By slot: the protocol opens a slot's next tenure only once the last is vacated. */
-    private final Map<Integer, Tenancy> tenancies = new ConcurrentHashMap<>();
+    private final Map<Integer, SlotApps> appsBySlot = new ConcurrentHashMap<>();
 
     private volatile boolean halted;
 
     /** @param guard null if the apps run inside this process */
     public HostedApps(
-            App.Factory factory, Patience patience, Scheduler traffic, @Nullable GuardLink guard, AppMetrics metrics) {
+            App.Factory factory,
+            AppTimeouts patience,
+            Scheduler traffic,
+            @Nullable GuardLink guard,
+            AppMetrics metrics) {
         this.factory = factory;
         this.patience = patience;
         this.traffic = traffic;
@@ -39,7 +43,7 @@ public final class HostedApps implements Apps {
     }
 
     public int appsAwake() {
-        return tenancies.values().stream().mapToInt(Tenancy::appsAwake).sum();
+        return appsBySlot.values().stream().mapToInt(SlotApps::appsAwake).sum();
     }
 
     /** The agent is about to exit: nothing more is served, and the protocol is never told that it may carry on. */
@@ -52,15 +56,17 @@ public final class HostedApps implements Apps {
         return halted;
     }
 
-    Tenancy tenancy(Tenure tenure) {
-        Tenancy tenancy =
-                tenancies.computeIfAbsent(tenure.slot(), _ -> new Tenancy(tenure, factory, patience, traffic));
-        if (!tenancy.tenure().equals(tenure)) {
+    SlotApps slotApps(Tenure tenure) {
+        SlotApps slotApps =
+                appsBySlot.computeIfAbsent(tenure.slot(), _ -> new SlotApps(tenure, factory, patience, traffic));
+        if (!slotApps.tenure().equals(tenure)) {
             throw new IllegalStateException("slot %d is open at generation %d, but generation %d has not stopped"
                     .formatted(
-                            tenure.slot(), tenure.generation(), tenancy.tenure().generation()));
+                            tenure.slot(),
+                            tenure.generation(),
+                            slotApps.tenure().generation()));
         }
-        return tenancy;
+        return slotApps;
     }
 
     @Override
@@ -75,7 +81,7 @@ public final class HostedApps implements Apps {
         if (guard != null) {
             guard.setLapsed(true);
         }
-        traffic.execute(() -> List.copyOf(tenancies.values()).forEach(Tenancy::closeStreams));
+        traffic.execute(() -> List.copyOf(appsBySlot.values()).forEach(SlotApps::closeStreams));
     }
 
     @Override
@@ -88,13 +94,13 @@ public final class HostedApps implements Apps {
     @Override
     public void retire(Tenure tenure, Runnable done) {
         metrics.handedOver();
-        traffic.execute(() -> confirm(vacate(tenure, Tenancy::retire), done));
+        traffic.execute(() -> confirm(vacate(tenure, SlotApps::retire), done));
     }
 
     @Override
     public void kill(Tenure tenure, Runnable done) {
         metrics.lost();
-        traffic.execute(() -> confirm(vacate(tenure, Tenancy::kill), done));
+        traffic.execute(() -> confirm(vacate(tenure, SlotApps::kill), done));
     }
 
     @Override
@@ -108,21 +114,21 @@ public final class HostedApps implements Apps {
 
     @Override
     public boolean isBusy(int slot) {
-        Tenancy tenancy = tenancies.get(slot);
-        return tenancy != null && tenancy.appsAwake() > 0;
+        SlotApps slotApps = appsBySlot.get(slot);
+        return slotApps != null && slotApps.appsAwake() > 0;
     }
 
     private CompletableFuture<Void> killEverything() {
-        return CompletableFuture.allOf(List.copyOf(tenancies.values()).stream()
-                .map(tenancy -> vacate(tenancy.tenure(), Tenancy::kill))
+        return CompletableFuture.allOf(List.copyOf(appsBySlot.values()).stream()
+                .map(slotApps -> vacate(slotApps.tenure(), SlotApps::kill))
                 .toArray(CompletableFuture[]::new));
     }
 
-    private CompletableFuture<Void> vacate(Tenure tenure, Function<Tenancy, CompletableFuture<Void>> how) {
-        Tenancy tenancy = tenancies.get(tenure.slot());
-        return tenancy == null || !tenancy.tenure().equals(tenure)
+    private CompletableFuture<Void> vacate(Tenure tenure, Function<SlotApps, CompletableFuture<Void>> how) {
+        SlotApps slotApps = appsBySlot.get(tenure.slot());
+        return slotApps == null || !slotApps.tenure().equals(tenure)
                 ? CompletableFuture.completedFuture(null)
-                : how.apply(tenancy).thenRun(() -> tenancies.remove(tenure.slot(), tenancy));
+                : how.apply(slotApps).thenRun(() -> appsBySlot.remove(tenure.slot(), slotApps));
     }
 
     private void confirm(CompletableFuture<Void> vacated, Runnable done) {

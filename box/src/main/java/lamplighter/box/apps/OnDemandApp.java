@@ -52,7 +52,7 @@ public final class OnDemandApp implements App, Runner.Listener {
     private final String name;
     private final Runnable changed;
     private final Backoff backoff = new Backoff();
-    private final Set<Visit> waiting = new LinkedHashSet<>();
+    private final Set<AdmittedRequest> waiting = new LinkedHashSet<>();
     private State state = State.ASLEEP;
     private int run;
     private @Nullable Upstream upstream;
@@ -82,7 +82,7 @@ public final class OnDemandApp implements App, Runner.Listener {
     }
 
     @Override
-    public void serve(Visit visit) {
+    public void serve(AdmittedRequest visit) {
         if (state == State.AWAKE && upstream != null) {
             visit.forward(upstream, () -> wentDeaf(visit));
             return;
@@ -173,7 +173,7 @@ public final class OnDemandApp implements App, Runner.Listener {
     }
 
     /** No connection was made, so the app has not seen the request, and it may wait for this run or the next. */
-    private void wentDeaf(Visit visit) {
+    private void wentDeaf(AdmittedRequest visit) {
         if (state == State.AWAKE && upstream != null) {
             awaitListening(DEAF_FOR);
             knock(upstream);
@@ -235,8 +235,8 @@ public final class OnDemandApp implements App, Runner.Listener {
         takeWaiting().forEach(visit -> visit.refuse(reason, detail));
     }
 
-    private List<Visit> takeWaiting() {
-        List<Visit> taken = List.copyOf(waiting);
+    private List<AdmittedRequest> takeWaiting() {
+        List<AdmittedRequest> taken = List.copyOf(waiting);
         waiting.clear();
         return taken;
     }

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import lamplighter.box.Agent;
 import lamplighter.box.AgentSettings;
+import lamplighter.box.apps.AppTimeouts;
 import lamplighter.box.apps.OnDemandApp;
-import lamplighter.box.apps.Patience;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.node.HostPort;
 import lamplighter.node.admin.AdminServer;
@@ -112,8 +112,8 @@ public final class EmbeddedBox implements AutoCloseable {
         private @Nullable HostPort advertise;
         private @Nullable AdminServer admin;
         private double weight = 1;
-        private Duration idleTimeout = Patience.DEFAULT.idle();
-        private Duration drainTimeout = Patience.DEFAULT.drain();
+        private Duration idleTimeout = AppTimeouts.DEFAULT.idle();
+        private Duration drainTimeout = AppTimeouts.DEFAULT.drain();
 
         private Builder(Location bucket, String name, String pool) {
             this.bucket = bucket;
@@ -169,7 +169,8 @@ public final class EmbeddedBox implements AutoCloseable {
          * @throws IOException if a port cannot be opened
          */
         public EmbeddedBox start(EmbeddedApp.Factory apps) throws IOException {
-            var patience = new Patience(Patience.DEFAULT.start(), idleTimeout, drainTimeout, Patience.DEFAULT.stop());
+            var patience =
+                    new AppTimeouts(AppTimeouts.DEFAULT.start(), idleTimeout, drainTimeout, AppTimeouts.DEFAULT.stop());
             S3Config s3 = new AwsEnvironment(System.getenv()).config(bucket, endpoint, false);
             var settings = new AgentSettings(
                     name,

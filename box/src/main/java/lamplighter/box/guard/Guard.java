@@ -12,7 +12,7 @@ import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.box.process.Secrets;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.time.LocalTick;
@@ -32,7 +32,7 @@ final class Guard implements Runner.Listener {
     private final String box;
     private final BooleanSupplier isOnlyGuard;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    private final Pipe<ToAgent> agent;
+    private final GuardPipe<ToAgent> agent;
     private @Nullable GuardedApps apps;
     private @Nullable String incarnation;
     private boolean warm;
@@ -43,7 +43,7 @@ final class Guard implements Runner.Listener {
         this.context = context;
         this.box = box;
         this.isOnlyGuard = isOnlyGuard;
-        agent = new Pipe<>(
+        agent = new GuardPipe<>(
                 input,
                 output,
                 ToGuard.class,
@@ -104,7 +104,7 @@ final class Guard implements Runner.Listener {
     /** One read loads the credentials and the code of the seal now, when nobody is waiting for it. */
     private void warmUp() {
         warm = true;
-        Reading.object(context, Beat.key(box), found -> {
+        RetriedReads.object(context, Beat.key(box), found -> {
             if (found != null) {
                 Beat.decode(found.body());
             }

@@ -34,7 +34,7 @@ public final class GuardLink {
     private static final int MOST_PINGS_UNANSWERED = 6;
 
     private final Process process;
-    private final Pipe<ToGuard> pipe;
+    private final GuardPipe<ToGuard> pipe;
     private final @Nullable RunnerSettings runner;
     private final Scheduler scheduler;
     private final Map<Integer, Entry> runs = new HashMap<>();
@@ -57,7 +57,7 @@ public final class GuardLink {
         var command = new ArrayList<>(List.of("setsid"));
         command.addAll(guardCommand);
         process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
-        pipe = new Pipe<>(
+        pipe = new GuardPipe<>(
                 process.getInputStream(),
                 process.getOutputStream(),
                 ToAgent.class,

@@ -164,12 +164,12 @@ final class CommandRunner implements Runner {
 
     private void sweep(Duration pause) {
         nextSweep.cancel();
-        Census census = processes.sweep(this::signalFor);
+        Census membershipDiff = processes.sweep(this::signalFor);
         if (!awaitingLeftovers.isEmpty()) {
-            confirmLeftovers(census, pause.equals(FIRST_PAUSE));
+            confirmLeftovers(membershipDiff, pause.equals(FIRST_PAUSE));
         }
         Map.copyOf(lives).forEach((run, life) -> {
-            if (life.phase != Phase.RUNNING && census.provesGone(run)) {
+            if (life.phase != Phase.RUNNING && membershipDiff.provesGone(run)) {
                 forget(run, life.why);
             } else if (life.phase == Phase.TO_BE_ASKED && !frozen) {
                 life.phase = Phase.ASKED;
@@ -203,13 +203,13 @@ final class CommandRunner implements Runner {
         };
     }
 
-    private void confirmLeftovers(Census census, boolean firstLook) {
-        long left = census.runsAlive().stream()
+    private void confirmLeftovers(Census membershipDiff, boolean firstLook) {
+        long left = membershipDiff.runsAlive().stream()
                 .filter(run -> !lives.containsKey(run))
                 .count();
         if (left > 0 && firstLook) {
             LOG.log(WARNING, "killing " + left + " apps that an earlier agent left running");
-        } else if (left == 0 && census.complete()) {
+        } else if (left == 0 && membershipDiff.complete()) {
             awaitingLeftovers.forEach(scheduler::execute);
             awaitingLeftovers.clear();
         }

@@ -13,7 +13,7 @@ import lamplighter.box.process.Driver.Failed;
 import lamplighter.protocol.time.Scheduler;
 
 /**
- * Runs {@code --app-driver}: keeps a {@link DriverLife} for each app, and gives one to each leftover that it must kill.
+ * Runs {@code --app-driver}: keeps a {@link DriverRun} for each app, and gives one to each leftover that it must kill.
  */
 final class DriverRunner implements Runner {
     private static final System.Logger LOG = System.getLogger(DriverRunner.class.getName());
@@ -24,7 +24,7 @@ final class DriverRunner implements Runner {
     private final DriverListings listings;
     private final Scheduler scheduler;
     private final Listener listener;
-    private final Map<Integer, DriverLife> lives = new HashMap<>();
+    private final Map<Integer, DriverRun> lives = new HashMap<>();
     private final DeadMansSwitch lastResort;
     private int leftoverHunts;
     private boolean frozen;
@@ -54,8 +54,8 @@ final class DriverRunner implements Runner {
         track(run);
     }
 
-    private DriverLife track(Run run) {
-        DriverLife life = life(run.app(), run.environment(), why -> {
+    private DriverRun track(Run run) {
+        DriverRun life = life(run.app(), run.environment(), why -> {
             lives.remove(run.id());
             disarmIfIdle();
             listener.gone(run.id(), why);
@@ -64,8 +64,8 @@ final class DriverRunner implements Runner {
         return life;
     }
 
-    private DriverLife life(String app, Map<String, String> environment, Consumer<String> gone) {
-        return new DriverLife(app, environment, settings, driver, listings, scheduler, () -> frozen, gone);
+    private DriverRun life(String app, Map<String, String> environment, Consumer<String> gone) {
+        return new DriverRun(app, environment, settings, driver, listings, scheduler, () -> frozen, gone);
     }
 
     private void disarmIfIdle() {
@@ -76,7 +76,7 @@ final class DriverRunner implements Runner {
 
     @Override
     public void stop(int run) {
-        DriverLife life = lives.get(run);
+        DriverRun life = lives.get(run);
         if (life != null) {
             life.stop();
         }
@@ -84,7 +84,7 @@ final class DriverRunner implements Runner {
 
     @Override
     public void kill(int run) {
-        DriverLife life = lives.get(run);
+        DriverRun life = lives.get(run);
         if (life != null) {
             life.kill("killed");
         }
@@ -93,7 +93,7 @@ final class DriverRunner implements Runner {
     @Override
     public void confirm(int run, Consumer<Boolean> stillRuns) {
         listings.share(outcome -> {
-            DriverLife life = lives.get(run);
+            DriverRun life = lives.get(run);
             boolean listed = life != null && outcome instanceof Done(List<String> apps) && apps.contains(life.app());
             if (life != null && !listed && outcome instanceof Done && life.isWanted()) {
                 life.kill("the driver no longer lists it");
@@ -105,7 +105,7 @@ final class DriverRunner implements Runner {
     @Override
     public void setFrozen(boolean frozen) {
         this.frozen = frozen;
-        lives.values().forEach(DriverLife::proceed);
+        lives.values().forEach(DriverRun::proceed);
     }
 
     @Override
@@ -137,7 +137,7 @@ final class DriverRunner implements Runner {
     }
 
     private void killUnknown(List<String> listed, Runnable done) {
-        Map<String, DriverLife> leftovers = new HashMap<>();
+        Map<String, DriverRun> leftovers = new HashMap<>();
         for (String app : listed) {
             if (lives.values().stream().noneMatch(life -> life.app().equals(app))) {
                 var environment = new HashMap<>(settings.environment());

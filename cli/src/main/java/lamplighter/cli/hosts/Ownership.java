@@ -5,15 +5,15 @@ import java.util.Objects;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.protocol.cluster.Profile;
-import lamplighter.protocol.operator.Explanation;
-import lamplighter.protocol.operator.Standing;
+import lamplighter.protocol.operator.AppReport;
+import lamplighter.protocol.operator.SlotStatus;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Member;
 
 /** The part that {@code hosts show} and {@code apps show} share: who serves it or why nobody does, and its last move. */
-record Ownership(Explanation explanation) {
+record Ownership(AppReport explanation) {
     ObjectNode addTo(ObjectNode json) {
-        Standing standing = explanation.standing();
+        SlotStatus standing = explanation.standing();
         Member server = standing.server();
         Binding binding = explanation.binding();
         json.put("box", server == null ? null : server.box())
@@ -34,7 +34,7 @@ record Ownership(Explanation explanation) {
     }
 
     Table addTo(Table table) {
-        Standing standing = explanation.standing();
+        SlotStatus standing = explanation.standing();
         Member server = standing.server();
         Binding binding = explanation.binding();
         if (server != null) {

@@ -7,7 +7,7 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.operator.Explanation;
+import lamplighter.protocol.operator.AppReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -21,7 +21,7 @@ final class ShowAppCommand extends ReportingCommand {
 
     @Override
     protected int run() {
-        Explanation explanation = await(context -> Explanation.ofApp(context, app));
+        AppReport explanation = await(context -> AppReport.ofApp(context, app));
         List<String> live = hostnames(explanation, Row.Status.LIVE);
         List<String> removed = hostnames(explanation, Row.Status.REMOVED);
         String status = !live.isEmpty() ? "live" : !removed.isEmpty() ? "dormant" : "deleted";
@@ -45,7 +45,7 @@ final class ShowAppCommand extends ReportingCommand {
         return 0;
     }
 
-    private static List<String> hostnames(Explanation explanation, Row.Status status) {
+    private static List<String> hostnames(AppReport explanation, Row.Status status) {
         return explanation.rows().stream()
                 .filter(row -> row.status() == status)
                 .map(Row::hostname)

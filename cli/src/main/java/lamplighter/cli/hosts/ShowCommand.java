@@ -4,7 +4,7 @@ import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.operator.Explanation;
+import lamplighter.protocol.operator.AppReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -21,7 +21,7 @@ final class ShowCommand extends ReportingCommand {
 
     @Override
     protected int run() {
-        Explanation explanation = await(context -> Explanation.ofHostname(context, hostname));
+        AppReport explanation = await(context -> AppReport.ofHostname(context, hostname));
         Row row = explanation.rows().getFirst();
         var json = object().put("hostname", hostname).put("app", row.app());
         var table = new Table().row("Hostname", hostname);

@@ -3,7 +3,7 @@ package lamplighter.drill.check;
 import java.util.HashMap;
 import java.util.Map;
 import lamplighter.drill.history.Incarnation;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Time;
@@ -20,13 +20,13 @@ final class BeatingBoxesLive extends Checker {
     private final MemberLists lists = new MemberLists();
     private final Map<String, Note.View> lastViews = new HashMap<>();
 
-    BeatingBoxesLive(Run run, Ledger ledger) {
-        super("beating_boxes_live", run, ledger);
+    BeatingBoxesLive(Run run, OwnershipHistory history) {
+        super("beating_boxes_live", run, history);
     }
 
     @Override
     public void ledgerComplete() {
-        for (Incarnation sealed : ledger.incarnations()) {
+        for (Incarnation sealed : history.incarnations()) {
             if (sealed.isSealed()
                     && !sealed.sealedItself()
                     && !sealed.lastBeat().witnessed()) {
@@ -55,7 +55,7 @@ final class BeatingBoxesLive extends Checker {
     }
 
     private void checkDropped(String name, Note.View view) {
-        Incarnation member = ledger.incarnation(name);
+        Incarnation member = history.incarnation(name);
         require(
                 member != null && member.sealedAt() <= view.done() + run.setup().clockTolerance(),
                 view.done(),

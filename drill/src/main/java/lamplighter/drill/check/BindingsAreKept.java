@@ -2,7 +2,7 @@ package lamplighter.drill.check;
 
 import java.util.HashMap;
 import java.util.Map;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.StoreWrite;
 
@@ -10,8 +10,8 @@ import lamplighter.drill.record.StoreWrite;
 final class BindingsAreKept extends Checker {
     private final Map<Integer, String> tags = new HashMap<>();
 
-    BindingsAreKept(Run run, Ledger ledger) {
-        super("bindings_are_kept", run, ledger);
+    BindingsAreKept(Run run, OwnershipHistory history) {
+        super("bindings_are_kept", run, history);
     }
 
     @Override

@@ -3,7 +3,7 @@ package lamplighter.drill.check;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.ArrayList;
 import java.util.List;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Reader;
 import lamplighter.drill.history.Run;
 
@@ -12,7 +12,7 @@ public abstract class Checker implements Reader {
     private static final int MOST_LISTED = 20;
 
     final Run run;
-    final Ledger ledger;
+    final OwnershipHistory history;
     private final String name;
     private final List<Violation> listed = new ArrayList<>();
     private long checked;
@@ -21,10 +21,10 @@ public abstract class Checker implements Reader {
     /** A broken promise, at a second of the scenario's time. */
     public record Violation(String checker, double atS, String what) {}
 
-    Checker(String name, Run run, Ledger ledger) {
+    Checker(String name, Run run, OwnershipHistory history) {
         this.name = name;
         this.run = run;
-        this.ledger = ledger;
+        this.history = history;
     }
 
     /** Counts one case, and reports it unless it {@code holds}. */

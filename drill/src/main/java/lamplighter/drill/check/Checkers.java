@@ -3,7 +3,7 @@ package lamplighter.drill.check;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 
 /** Every promise's checker. */
@@ -12,21 +12,21 @@ public final class Checkers {
     private final OrphansReboundInTime orphans;
     private final List<Checker> all;
 
-    public Checkers(Run run, Ledger ledger) {
-        deaths = new DeathsKnownInTime(run, ledger);
-        orphans = new OrphansReboundInTime(run, ledger);
+    public Checkers(Run run, OwnershipHistory history) {
+        deaths = new DeathsKnownInTime(run, history);
+        orphans = new OrphansReboundInTime(run, history);
         all = List.of(
-                new GenerationsOnlyRise(run, ledger),
-                new BindingsAreKept(run, ledger),
-                new OneOwnerAtATime(run, ledger),
-                new OnlyTheOwnerAnswers(run, ledger),
-                new CommitsCountOnce(run, ledger),
-                new BeatingBoxesLive(run, ledger),
-                new SealsAreFinal(run, ledger),
+                new GenerationsOnlyRise(run, history),
+                new BindingsAreKept(run, history),
+                new OneOwnerAtATime(run, history),
+                new OnlyTheOwnerAnswers(run, history),
+                new CommitsCountOnce(run, history),
+                new BeatingBoxesLive(run, history),
+                new SealsAreFinal(run, history),
                 deaths,
                 orphans,
-                new OutagesMoveNothing(run, ledger),
-                new NothingElseBreaks(run, ledger));
+                new OutagesMoveNothing(run, history),
+                new NothingElseBreaks(run, history));
     }
 
     public List<Checker> all() {

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
@@ -26,8 +26,8 @@ final class CommitsCountOnce extends Checker {
         long atFirst = -1;
     }
 
-    CommitsCountOnce(Run run, Ledger ledger) {
-        super("commits_count_once", run, ledger);
+    CommitsCountOnce(Run run, OwnershipHistory history) {
+        super("commits_count_once", run, history);
     }
 
     @Override

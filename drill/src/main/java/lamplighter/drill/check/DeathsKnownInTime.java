@@ -7,7 +7,7 @@ import java.util.Map;
 import lamplighter.drill.history.Distribution;
 import lamplighter.drill.history.Fault;
 import lamplighter.drill.history.Incarnation;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.StoreWrite;
@@ -32,8 +32,8 @@ final class DeathsKnownInTime extends Checker {
     /** Successive views of one box that showed one list. */
     private record Stretch(int list, long firstDone, long lastAsked) {}
 
-    DeathsKnownInTime(Run run, Ledger ledger) {
-        super("deaths_known_in_45s", run, ledger);
+    DeathsKnownInTime(Run run, OwnershipHistory history) {
+        super("deaths_known_in_45s", run, history);
     }
 
     /** From a last beat until a box was first seen to know, unless it or the bucket was away. An upper bound. */
@@ -49,7 +49,7 @@ final class DeathsKnownInTime extends Checker {
     @Override
     public void write(StoreWrite write) {
         StoreWrite.Beat beat = write.beat();
-        Incarnation box = beat == null ? null : ledger.incarnation(Incarnation.name(beat.box(), beat.incarnation()));
+        Incarnation box = beat == null ? null : history.incarnation(Incarnation.name(beat.box(), beat.incarnation()));
         if (beat != null && box != null && !beat.sealed() && !box.isSealed() && write.at() > deadline(box)) {
             requireSealed(box, write.at());
         }
@@ -69,7 +69,7 @@ final class DeathsKnownInTime extends Checker {
 
     @Override
     public void finish() {
-        for (Incarnation box : ledger.incarnations()) {
+        for (Incarnation box : history.incarnations()) {
             if (box.isSealed() || deadline(box) < run.end()) {
                 requireSealed(box, Math.min(box.sealedAt(), run.end()));
                 if (box.sealedAt() >= run.start()) {

@@ -2,7 +2,7 @@ package lamplighter.drill.check;
 
 import java.util.HashMap;
 import java.util.Map;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Answer;
@@ -16,8 +16,8 @@ final class GenerationsOnlyRise extends Checker {
     private final Map<Integer, Long> stored = new HashMap<>();
     private final Map<String, RisingMark> answered = new HashMap<>();
 
-    GenerationsOnlyRise(Run run, Ledger ledger) {
-        super("generations_only_rise", run, ledger);
+    GenerationsOnlyRise(Run run, OwnershipHistory history) {
+        super("generations_only_rise", run, history);
     }
 
     @Override
@@ -38,7 +38,7 @@ final class GenerationsOnlyRise extends Checker {
                     write.key());
             return;
         }
-        long least = ledger.isClaim(binding) ? before + 1 : before;
+        long least = history.isClaim(binding) ? before + 1 : before;
         require(
                 binding.generation() >= least && binding.generation() == write.generation(),
                 write.at(),

@@ -1,14 +1,14 @@
 package lamplighter.drill.check;
 
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.StoreWrite;
 
 /** The run can be trusted: no node exited unasked, no command failed, and the audit log shows every beat and binding. */
 final class NothingElseBreaks extends Checker {
-    NothingElseBreaks(Run run, Ledger ledger) {
-        super("nothing_else_breaks", run, ledger);
+    NothingElseBreaks(Run run, OwnershipHistory history) {
+        super("nothing_else_breaks", run, history);
     }
 
     @Override
@@ -25,7 +25,7 @@ final class NothingElseBreaks extends Checker {
 
     @Override
     public void ledgerComplete() {
-        require(!ledger.tenures().isEmpty(), run.start(), "the audit log shows no binding at all");
+        require(!history.tenures().isEmpty(), run.start(), "the audit log shows no binding at all");
     }
 
     @Override

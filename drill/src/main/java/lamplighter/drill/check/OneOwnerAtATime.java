@@ -1,6 +1,6 @@
 package lamplighter.drill.check;
 
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.StoreWrite;
@@ -10,8 +10,8 @@ import lamplighter.drill.record.StoreWrite;
  * owner, and no other box writes to a binding while that lasts.
  */
 final class OneOwnerAtATime extends Checker {
-    OneOwnerAtATime(Run run, Ledger ledger) {
-        super("one_owner_at_a_time", run, ledger);
+    OneOwnerAtATime(Run run, OwnershipHistory history) {
+        super("one_owner_at_a_time", run, history);
     }
 
     @Override
@@ -20,10 +20,10 @@ final class OneOwnerAtATime extends Checker {
         if (binding == null) {
             return;
         }
-        Tenure last = ledger.lastTenure(binding.slot());
-        if (ledger.isClaim(binding)) {
+        Tenure last = history.lastTenure(binding.slot());
+        if (history.isClaim(binding)) {
             require(
-                    write.isBy(binding.box()) && ledger.ownerIn(binding) != null,
+                    write.isBy(binding.box()) && history.ownerIn(binding) != null,
                     write.at(),
                     "%s gave %s to %s/%s, which is another box or never beat",
                     write.writer(),
@@ -45,7 +45,7 @@ final class OneOwnerAtATime extends Checker {
 
     @Override
     public void ledgerComplete() {
-        for (Tenure tenure : ledger.tenures()) {
+        for (Tenure tenure : history.tenures()) {
             Tenure next = tenure.next();
             if (next != null) {
                 require(

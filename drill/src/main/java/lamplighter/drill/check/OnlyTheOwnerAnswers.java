@@ -1,6 +1,6 @@
 package lamplighter.drill.check;
 
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Span;
 import lamplighter.drill.history.Tenure;
@@ -13,8 +13,8 @@ import lamplighter.drill.record.Note;
  * the store had acknowledged and that had not ended when the request was sent. So does what a box says it would serve.
  */
 final class OnlyTheOwnerAnswers extends Checker {
-    OnlyTheOwnerAnswers(Run run, Ledger ledger) {
-        super("only_the_owner_answers", run, ledger);
+    OnlyTheOwnerAnswers(Run run, OwnershipHistory history) {
+        super("only_the_owner_answers", run, history);
     }
 
     @Override
@@ -46,7 +46,7 @@ final class OnlyTheOwnerAnswers extends Checker {
             return; // Added in the run's last moments, or not by this drill.
         }
         long tolerance = run.setup().clockTolerance();
-        for (Tenure tenure : ledger.tenuresOf(slot)) {
+        for (Tenure tenure : history.tenuresOf(slot)) {
             if (tenure.generation() == generation && tenure.owner().box().equals(box)) {
                 Span allowed = tenure.mayServe();
                 require(

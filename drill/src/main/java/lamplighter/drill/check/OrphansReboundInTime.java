@@ -1,7 +1,7 @@
 package lamplighter.drill.check;
 
 import lamplighter.drill.history.Distribution;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.Time;
@@ -15,8 +15,8 @@ final class OrphansReboundInTime extends Checker {
 
     private final Distribution rebinding = new Distribution();
 
-    OrphansReboundInTime(Run run, Ledger ledger) {
-        super("orphans_rebound_in_60s", run, ledger);
+    OrphansReboundInTime(Run run, OwnershipHistory history) {
+        super("orphans_rebound_in_60s", run, history);
     }
 
     /** From a dead owner's last beat to the next claim, or to the run's end if none came. */
@@ -26,7 +26,7 @@ final class OrphansReboundInTime extends Checker {
 
     @Override
     public void ledgerComplete() {
-        for (Tenure tenure : ledger.tenures()) {
+        for (Tenure tenure : history.tenures()) {
             long since =
                     tenure.isReleased() ? tenure.releasedAt() : tenure.owner().lastBeatAt();
             long deadline = run.outages().deadline(since, LIMIT, LIMIT);

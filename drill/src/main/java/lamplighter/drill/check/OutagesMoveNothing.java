@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import lamplighter.drill.history.Fault;
 import lamplighter.drill.history.Incarnation;
-import lamplighter.drill.history.Ledger;
 import lamplighter.drill.history.Outages;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Span;
 import lamplighter.drill.history.Tenure;
@@ -24,8 +24,8 @@ import lamplighter.drill.scenario.Role;
 final class OutagesMoveNothing extends Checker {
     private final List<Fault> nodeFaults;
 
-    OutagesMoveNothing(Run run, Ledger ledger) {
-        super("outages_move_nothing", run, ledger);
+    OutagesMoveNothing(Run run, OwnershipHistory history) {
+        super("outages_move_nothing", run, history);
         nodeFaults = run.faults().stream()
                 .filter(fault -> !run.outages().isOfWholeBucket(fault))
                 .toList();
@@ -33,7 +33,7 @@ final class OutagesMoveNothing extends Checker {
 
     @Override
     public void ledgerComplete() {
-        Map<Incarnation, List<Tenure>> byOwner = ledger.tenures().stream()
+        Map<Incarnation, List<Tenure>> byOwner = history.tenures().stream()
                 .collect(Collectors.groupingBy(Tenure::owner, LinkedHashMap::new, Collectors.toList()));
         for (Span trouble : run.outages().withBrownOuts()) {
             var watched = new Span(trouble.from(), Math.min(trouble.to(), run.end()) + Outages.AFTERMATH);
@@ -94,7 +94,7 @@ final class OutagesMoveNothing extends Checker {
 
     /** Slots that were moving just before the trouble had some other cause, as in a fleet that the drill did not start. */
     private long undisturbedUntil(Span trouble) {
-        boolean alreadyMoving = ledger.tenures().stream()
+        boolean alreadyMoving = history.tenures().stream()
                 .mapToLong(Tenure::boundUntil)
                 .anyMatch(at -> trouble.from() - Outages.AFTERMATH <= at && at < trouble.from());
         long disturbed = nodeFaults.stream()

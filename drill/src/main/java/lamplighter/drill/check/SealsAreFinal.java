@@ -1,14 +1,14 @@
 package lamplighter.drill.check;
 
 import lamplighter.drill.history.Incarnation;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.StoreWrite;
 
 /** A sealed incarnation never beats again, and a box's beat passes to a new incarnation only once it is sealed. */
 final class SealsAreFinal extends Checker {
-    SealsAreFinal(Run run, Ledger ledger) {
-        super("seals_are_final", run, ledger);
+    SealsAreFinal(Run run, OwnershipHistory history) {
+        super("seals_are_final", run, history);
     }
 
     @Override
@@ -18,8 +18,8 @@ final class SealsAreFinal extends Checker {
             return;
         }
         String name = Incarnation.name(beat.box(), beat.incarnation());
-        Incarnation same = ledger.incarnation(name);
-        Incarnation before = ledger.latestOf(beat.box());
+        Incarnation same = history.incarnation(name);
+        Incarnation before = history.latestOf(beat.box());
         if (same != null) {
             require(beat.sealed() || !same.isSealed(), write.at(), "%s beat after its seal", name);
         } else if (before != null) {

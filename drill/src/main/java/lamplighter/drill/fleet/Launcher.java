@@ -24,7 +24,7 @@ final class Launcher implements AutoCloseable {
     private final Map<String, String> environment;
     private final Set<ProcessHandle> started = ConcurrentHashMap.newKeySet();
     private final ReentrantReadWriteLock closing = new ReentrantReadWriteLock();
-    private final Janitor janitor = new Janitor();
+    private final OrphanReaper reaper = new OrphanReaper();
     private volatile boolean closed;
 
     Launcher(Path program, Path logs, Map<String, String> environment) throws IOException {
@@ -54,8 +54,8 @@ final class Launcher implements AutoCloseable {
             }
             Process process = builder.start();
             started.add(process.toHandle());
-            janitor.inTheEnd(Signal.KILL, process.toHandle());
-            var _ = process.onExit().thenRun(() -> janitor.inTheEnd(Signal.NONE, process.toHandle()));
+            reaper.inTheEnd(Signal.KILL, process.toHandle());
+            var _ = process.onExit().thenRun(() -> reaper.inTheEnd(Signal.NONE, process.toHandle()));
             return process;
         } catch (IOException e) {
             throw new DrillFailure("cannot start " + program + ": " + e.getMessage());
@@ -82,7 +82,7 @@ final class Launcher implements AutoCloseable {
 
     /** Makes sure that a guard or an app does not stay frozen for ever. */
     void froze(ProcessHandle descendant) {
-        janitor.inTheEnd(Signal.CONT, descendant);
+        reaper.inTheEnd(Signal.CONT, descendant);
     }
 
     boolean isClosed() {
@@ -119,8 +119,8 @@ final class Launcher implements AutoCloseable {
                 List.copyOf(started).forEach(process -> started.addAll(tree.family(process)));
             } while (started.size() > known);
             started.forEach(Signal.KILL::sendTo);
-            started.forEach(process -> janitor.inTheEnd(Signal.NONE, process));
-            janitor.dismiss();
+            started.forEach(process -> reaper.inTheEnd(Signal.NONE, process));
+            reaper.dismiss();
             started.clear();
         } finally {
             closing.writeLock().unlock();

@@ -15,14 +15,15 @@ import lamplighter.drill.record.StoreWrite;
 public final class Replay {
     private Replay() {}
 
-    public static void of(RecordDir dir, Path auditLog, Run run, Ledger ledger, List<? extends Reader> readers)
+    public static void of(
+            RecordDir dir, Path auditLog, Run run, OwnershipHistory history, List<? extends Reader> readers)
             throws IOException {
         try (var lines = new BufferedReader(new InputStreamReader(Files.newInputStream(auditLog), UTF_8))) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 StoreWrite write = StoreWrite.parse(line, run.setup().storeClockAhead());
                 if (write != null) {
                     readers.forEach(reader -> reader.write(write));
-                    ledger.apply(write);
+                    history.apply(write);
                 }
             }
         }

@@ -17,11 +17,11 @@ import lamplighter.drill.scenario.Attachment.Edge;
 public final class Edges {
     private final List<Edge> all;
     private final Recorder recorder;
-    private final Directory directory;
+    private final KnownOwners directory;
     private final Set<String> down = ConcurrentHashMap.newKeySet();
     private volatile List<Edge> up;
 
-    Edges(List<Edge> all, Recorder recorder, Directory directory) {
+    Edges(List<Edge> all, Recorder recorder, KnownOwners directory) {
         this.all = all;
         this.recorder = recorder;
         this.directory = directory;

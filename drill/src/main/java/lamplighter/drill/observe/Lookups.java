@@ -18,11 +18,11 @@ final class Lookups implements AutoCloseable {
 
     private final Http http = new Http("lookups", 5 * Time.SECOND, 1_000);
     private final Edges edges;
-    private final Directory directory;
+    private final KnownOwners directory;
     private final Recorder recorder;
     private final String adminToken;
 
-    Lookups(Edges edges, Directory directory, Recorder recorder, String adminToken) {
+    Lookups(Edges edges, KnownOwners directory, Recorder recorder, String adminToken) {
         this.adminToken = adminToken;
         this.edges = edges;
         this.directory = directory;

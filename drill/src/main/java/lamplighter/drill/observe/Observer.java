@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import lamplighter.drill.observe.Directory.Owner;
+import lamplighter.drill.observe.KnownOwners.Owner;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.ProbeSample;
@@ -29,7 +29,7 @@ public final class Observer implements AutoCloseable {
     private static final long LONGEST_EDGE_START = 120 * Time.SECOND;
 
     private final Recorder recorder;
-    private final Directory directory = new Directory();
+    private final KnownOwners directory = new KnownOwners();
     private final Popularity popularity;
     private final Edges edges;
     private final Traffic traffic;
@@ -59,7 +59,7 @@ public final class Observer implements AutoCloseable {
         return Traffic.surveyRps(shape);
     }
 
-    public Directory directory() {
+    public KnownOwners directory() {
         return directory;
     }
 

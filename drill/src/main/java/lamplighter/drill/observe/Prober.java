@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import lamplighter.drill.observe.Directory.Owner;
+import lamplighter.drill.observe.KnownOwners.Owner;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
 import lamplighter.drill.record.ProbeSample;
@@ -36,7 +36,7 @@ public final class Prober implements AutoCloseable {
     private final AtomicLong longestLag = new AtomicLong();
     private long lastTick = Time.NEVER;
     private final Edges edges;
-    private final Directory directory;
+    private final KnownOwners directory;
     private final Map<Pace, Queue<Turn>> turns = new EnumMap<>(Pace.class);
     private final Map<String, List<Pair>> pairsByHostname = new ConcurrentHashMap<>();
     private final Map<String, List<Watch>> watchesByBox = new HashMap<>();
@@ -178,7 +178,7 @@ public final class Prober implements AutoCloseable {
         }
     }
 
-    Prober(Edges edges, Directory directory) {
+    Prober(Edges edges, KnownOwners directory) {
         this.edges = edges;
         this.directory = directory;
         directory.onMove(move -> http.run(() -> moved(move.hostnames(), move.to())));

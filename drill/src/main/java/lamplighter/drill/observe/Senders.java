@@ -13,7 +13,7 @@ import lamplighter.drill.record.Time;
 
 /**
  * Sends the traffic from as many processes as its open requests need, since each holds a descriptor. The drill's own
- * process sends while it has room, and {@link Courier}s take the rest. When all are full, a request is dropped.
+ * process sends while it has room, and {@link SenderProcess}s take the rest. When all are full, a request is dropped.
  */
 final class Senders implements Sender, AutoCloseable {
     private static final int MOST_COURIERS = 16;
@@ -24,7 +24,7 @@ final class Senders implements Sender, AutoCloseable {
     private static final int MOST_REQUESTS_PER_COURIER = 16_000;
 
     private final Http http = new Http("traffic", Time.NEVER, Integer.MAX_VALUE);
-    private final List<Courier> couriers = new ArrayList<>();
+    private final List<SenderProcess> senderProcesses = new ArrayList<>();
     private final List<Share> shares = new ArrayList<>();
     private final AtomicLong longestLag = new AtomicLong();
     private final AtomicInteger turn = new AtomicInteger();
@@ -37,9 +37,9 @@ final class Senders implements Sender, AutoCloseable {
         int own = (int) Math.min(MOST_OWN_REQUESTS, descriptors / 4);
         int each = (int) Math.min(MOST_REQUESTS_PER_COURIER, descriptors * 4 / 5);
         shares.add(new Share(this::sendOwn, own, new AtomicInteger()));
-        for (long left = requests - own; left > 0 && couriers.size() < MOST_COURIERS; left -= each) {
-            couriers.add(new Courier(this::late));
-            shares.add(new Share(couriers.getLast(), each, new AtomicInteger()));
+        for (long left = requests - own; left > 0 && senderProcesses.size() < MOST_COURIERS; left -= each) {
+            senderProcesses.add(new SenderProcess(this::late));
+            shares.add(new Share(senderProcesses.getLast(), each, new AtomicInteger()));
         }
     }
 
@@ -108,6 +108,6 @@ final class Senders implements Sender, AutoCloseable {
     @Override
     public void close() {
         http.close();
-        couriers.forEach(Courier::close);
+        senderProcesses.forEach(SenderProcess::close);
     }
 }

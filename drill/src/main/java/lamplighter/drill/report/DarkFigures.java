@@ -19,17 +19,17 @@ import org.jspecify.annotations.Nullable;
 /** Dark times: pooled, by action and by event, and for a death, step by step. */
 final class DarkFigures implements Figures {
     private final Run run;
-    private final Darkness darkness;
+    private final DarkTimes darkness;
 
-    DarkFigures(Run run, Darkness darkness) {
+    DarkFigures(Run run, DarkTimes darkness) {
         this.run = run;
         this.darkness = darkness;
     }
 
     @Override
     public void writeTo(ObjectNode report) {
-        List<Darkness.Victim> victims = darkness.victims();
-        List<Darkness.Victim> stopped = victims.stream()
+        List<DarkTimes.Victim> victims = darkness.victims();
+        List<DarkTimes.Victim> stopped = victims.stream()
                 .filter(victim -> victim.fault.action().stopsAtOnce())
                 .toList();
         report.set("dark_s", darkTimes(stopped.isEmpty() ? victims : stopped));
@@ -52,13 +52,13 @@ final class DarkFigures implements Figures {
         report.put("all_rebound_s", allRebound(stopped));
     }
 
-    private ObjectNode darkTimes(List<Darkness.Victim> victims) {
+    private ObjectNode darkTimes(List<DarkTimes.Victim> victims) {
         var dark = new Distribution();
         var least = new Distribution();
         var resolution = new Distribution();
         int neverBack = 0;
-        for (Darkness.Victim victim : victims) {
-            for (Darkness.Pair pair : victim.pairs) {
+        for (DarkTimes.Victim victim : victims) {
+            for (DarkTimes.Pair pair : victim.pairs) {
                 dark.add(pair.darkTime());
                 least.add(pair.leastDarkTime());
                 resolution.add(pair.resolution);
@@ -82,9 +82,9 @@ final class DarkFigures implements Figures {
     }
 
     /** The longest time from a fault until the store had a new owner for one of the bindings that it orphaned. */
-    private @Nullable Double allRebound(List<Darkness.Victim> victims) {
+    private @Nullable Double allRebound(List<DarkTimes.Victim> victims) {
         var rebound = new Distribution();
-        for (Darkness.Victim victim : victims) {
+        for (DarkTimes.Victim victim : victims) {
             for (Tenure tenure : victim.tenures) {
                 if (isOrphaned(tenure, victim.fault)) {
                     rebound.add(tenure.next() == null ? run.length() : tenure.nextClaimAt() - victim.fault.at());
@@ -101,10 +101,10 @@ final class DarkFigures implements Figures {
                 && tenure.owner().lastBeatAt() < fault.span().to();
     }
 
-    private static ObjectNode steps(List<Darkness.Victim> victims) {
+    private static ObjectNode steps(List<DarkTimes.Victim> victims) {
         var steps = new LinkedHashMap<String, Distribution>();
-        for (Darkness.Victim victim : victims) {
-            for (Darkness.Pair pair : victim.pairs) {
+        for (DarkTimes.Victim victim : victims) {
+            for (DarkTimes.Pair pair : victim.pairs) {
                 Incarnation dead = pair.tenure.owner();
                 long claim = pair.tenure.nextClaimAt();
                 if (pair.moved && !pair.neverBack() && dead.isSealed() && isOrphaned(pair.tenure, victim.fault)) {

@@ -17,12 +17,12 @@ import lamplighter.drill.record.Time;
  */
 final class DarkHostnames implements Figures {
     private final Run run;
-    private final Darkness darkness;
+    private final DarkTimes darkness;
     private final List<Exchange> badSurveys = new ArrayList<>();
     private final double[] withWaiting;
     private final double[] withoutWaiting;
 
-    DarkHostnames(Run run, Darkness darkness) {
+    DarkHostnames(Run run, DarkTimes darkness) {
         this.run = run;
         this.darkness = darkness;
         withWaiting = new double[(int) Math.ceilDiv(run.length(), Time.SECOND)];
@@ -32,21 +32,21 @@ final class DarkHostnames implements Figures {
     @Override
     public void exchange(Exchange exchange) {
         if (exchange.kind() == Kind.SURVEY
-                && (!exchange.ok() || exchange.took() > Darkness.WAITED)
+                && (!exchange.ok() || exchange.took() > DarkTimes.WAITED)
                 && run.covers(exchange.sent())
                 && run.isListed(exchange.hostname(), exchange.done())) {
             badSurveys.add(exchange);
         }
     }
 
-    /** Must run after {@link Darkness#finish}. */
+    /** Must run after {@link DarkTimes#finish}. */
     @Override
     public void finish() {
         var countedUntil = new HashMap<String, Long>();
-        for (Darkness.Victim victim : darkness.victims()) {
+        for (DarkTimes.Victim victim : darkness.victims()) {
             double weight =
                     (double) victim.fault.probeOneIn() / run.setup().edges().size();
-            for (Darkness.Pair pair : victim.pairs) {
+            for (DarkTimes.Pair pair : victim.pairs) {
                 String key = pair.hostname + " " + pair.edge;
                 Span dark = pair.dark();
                 count(Math.max(dark.from(), countedUntil.getOrDefault(key, 0L)), dark.to(), weight, pair.onlyWaited());

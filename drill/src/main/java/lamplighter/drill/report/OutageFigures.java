@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Set;
 import lamplighter.drill.history.Distribution;
 import lamplighter.drill.history.Fault;
-import lamplighter.drill.history.Ledger;
 import lamplighter.drill.history.Outages;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Span;
 import lamplighter.drill.history.Tenure;
@@ -28,7 +28,7 @@ final class OutageFigures implements Figures {
     private static final long RELAPSE = Time.SECOND;
 
     private final Run run;
-    private final Ledger ledger;
+    private final OwnershipHistory history;
     private final List<Outage> outages = new ArrayList<>();
 
     private static final class Outage {
@@ -66,7 +66,7 @@ final class OutageFigures implements Figures {
             if (exchange.kind() != Kind.PROBE) {
                 waits.add(exchange.took());
             }
-            if (exchange.took() > Darkness.WAITED) {
+            if (exchange.took() > DarkTimes.WAITED) {
                 slow.add(new Span(exchange.sent(), exchange.done()));
                 waited += exchange.kind() == Kind.READ ? 1 : 0;
                 lastTrouble = Math.max(lastTrouble, exchange.took() > RELAPSE ? exchange.done() : 0);
@@ -89,9 +89,9 @@ final class OutageFigures implements Figures {
         }
     }
 
-    OutageFigures(Run run, Ledger ledger) {
+    OutageFigures(Run run, OwnershipHistory history) {
         this.run = run;
-        this.ledger = ledger;
+        this.history = history;
         for (Span away : run.outages().spans()) {
             long until = run.faults().stream()
                     .mapToLong(Fault::at)
@@ -135,7 +135,7 @@ final class OutageFigures implements Figures {
     public void writeTo(ObjectNode report) {
         ArrayNode list = report.putArray("outages");
         for (Outage outage : outages) {
-            List<Tenure> claims = ledger.tenures().stream()
+            List<Tenure> claims = history.tenures().stream()
                     .filter(tenure -> outage.window.overlaps(tenure.claimedAt(), tenure.claimedAt()))
                     .toList();
             long allServedAt = outage.allServedAt();

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import lamplighter.drill.history.Incarnation;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.StoreWrite;
@@ -18,19 +18,19 @@ final class OwnershipFigures implements Figures {
     private static final int MOST_NAMED = 10;
 
     private final Run run;
-    private final Ledger ledger;
+    private final OwnershipHistory history;
     private long lostRaces;
     private long staleTags;
 
-    OwnershipFigures(Run run, Ledger ledger) {
+    OwnershipFigures(Run run, OwnershipHistory history) {
         this.run = run;
-        this.ledger = ledger;
+        this.history = history;
     }
 
     /** A refused write has no body in the log, so what it was is told from the slot's tenures. */
     @Override
     public void write(StoreWrite write) {
-        Tenure last = write.applied() || !run.covers(write.at()) ? null : ledger.lastTenure(write.slot());
+        Tenure last = write.applied() || !run.covers(write.at()) ? null : history.lastTenure(write.slot());
         if (last == null || !write.role().equals("box") || isOwnGeneration(write)) {
             return;
         }
@@ -43,7 +43,7 @@ final class OwnershipFigures implements Figures {
 
     /** A commit, a release or a claim sent twice. */
     private boolean isOwnGeneration(StoreWrite write) {
-        return ledger.tenuresOf(write.slot()).stream()
+        return history.tenuresOf(write.slot()).stream()
                 .anyMatch(tenure -> tenure.generation() == write.generation()
                         && write.isBy(tenure.owner().box()));
     }
@@ -52,7 +52,7 @@ final class OwnershipFigures implements Figures {
     public void writeTo(ObjectNode report) {
         var moves = new LinkedHashMap<String, Long>();
         List.of("from_victims", "to_newcomers", "other").forEach(cause -> moves.put(cause, 0L));
-        for (Tenure tenure : ledger.tenures()) {
+        for (Tenure tenure : history.tenures()) {
             Tenure next = tenure.next();
             if (next != null && run.covers(next.claimedAt())) {
                 long hostnames =
@@ -62,7 +62,7 @@ final class OwnershipFigures implements Figures {
         }
         report.put("moves", moves.values().stream().mapToLong(Long::longValue).sum());
         moves.forEach(report.putObject("moves_by_cause")::put);
-        long claims = ledger.tenures().stream()
+        long claims = history.tenures().stream()
                 .filter(tenure -> run.covers(tenure.claimedAt()))
                 .count();
         report.putObject("claims")
@@ -95,7 +95,7 @@ final class OwnershipFigures implements Figures {
     }
 
     private void writeSeals(ObjectNode seals) {
-        List<Incarnation> sealed = ledger.incarnations().stream()
+        List<Incarnation> sealed = history.incarnations().stream()
                 .filter(box -> box.sealedAt() < run.end())
                 .filter(box -> !run.setup().attached() || box.sealedAt() >= run.start())
                 .toList();
@@ -125,13 +125,13 @@ final class OwnershipFigures implements Figures {
 
     private @Nullable Double fullestOverMean(long moment) {
         var hostnames = new HashMap<Incarnation, Integer>();
-        for (Tenure tenure : ledger.tenures()) {
+        for (Tenure tenure : history.tenures()) {
             if (tenure.mayServe().overlaps(moment, moment)) {
                 hostnames.merge(
                         tenure.owner(), run.hostnamesOf(tenure.slot(), moment).size(), Integer::sum);
             }
         }
-        long live = ledger.incarnations().stream()
+        long live = history.incarnations().stream()
                 .filter(box -> box.firstBeatAt() <= moment && moment < box.sealedAt())
                 .count();
         var load = hostnames.values().stream().mapToInt(Integer::intValue).summaryStatistics();

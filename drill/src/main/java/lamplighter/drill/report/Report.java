@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import lamplighter.drill.check.Checkers;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Reader;
 import lamplighter.drill.history.Replay;
 import lamplighter.drill.history.Run;
@@ -24,25 +24,25 @@ public record Report(ObjectNode json, String timeline) {
     /** @param outside the faults of an attached drill */
     public static Report of(RecordDir dir, Path auditLog, List<OutsideFault> outside) throws IOException {
         Run run = Run.read(dir, outside);
-        var ledger = new Ledger();
-        var checkers = new Checkers(run, ledger);
-        var darkness = new Darkness(run, ledger);
+        var history = new OwnershipHistory();
+        var checkers = new Checkers(run, history);
+        var darkness = new DarkTimes(run, history);
         var darkHostnames = new DarkHostnames(run, darkness);
         var bucket = new BucketFigures(run);
         List<Figures> figures = List.of(
                 new DarkFigures(run, darkness),
                 darkHostnames,
-                new RequestFigures(run, ledger),
-                new OutageFigures(run, ledger),
-                new OwnershipFigures(run, ledger),
-                new StartFigures(run, ledger),
+                new RequestFigures(run, history),
+                new OutageFigures(run, history),
+                new OwnershipFigures(run, history),
+                new StartFigures(run, history),
                 bucket,
                 new UsageFigures(),
                 new GrowthFigures(run));
         var readers = new ArrayList<Reader>(checkers.all());
         readers.add(darkness);
         readers.addAll(figures);
-        Replay.of(dir, auditLog, run, ledger, readers);
+        Replay.of(dir, auditLog, run, history, readers);
 
         ObjectNode json = conditions(run);
         checkers.writeTo(json);

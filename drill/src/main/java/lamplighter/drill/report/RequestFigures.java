@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
 import java.util.TreeMap;
 import lamplighter.drill.history.Distribution;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
@@ -13,7 +13,7 @@ import lamplighter.drill.record.Time;
 /** The scenario's traffic: what failed and why, and how long the rest took, above all those that met a handover. */
 final class RequestFigures implements Figures {
     private final Run run;
-    private final Ledger ledger;
+    private final OwnershipHistory history;
     private final Tally reads = new Tally();
     private final Tally writes = new Tally();
     private final Distribution metHandover = new Distribution();
@@ -28,9 +28,9 @@ final class RequestFigures implements Figures {
         long failed;
     }
 
-    RequestFigures(Run run, Ledger ledger) {
+    RequestFigures(Run run, OwnershipHistory history) {
         this.run = run;
-        this.ledger = ledger;
+        this.history = history;
     }
 
     @Override
@@ -69,7 +69,7 @@ final class RequestFigures implements Figures {
     private boolean metHandover(Exchange exchange) {
         Integer slot = run.slotOf(exchange.hostname());
         return slot != null
-                && ledger.tenuresOf(slot).stream()
+                && history.tenuresOf(slot).stream()
                         .anyMatch(tenure ->
                                 tenure.releasedAt() <= exchange.done() && exchange.sent() <= tenure.nextClaimAt());
     }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.Map;
 import lamplighter.drill.history.Distribution;
-import lamplighter.drill.history.Ledger;
+import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.Exchange;
@@ -15,16 +15,16 @@ import lamplighter.drill.record.Time;
 /** How long things take to start: the fleet, a new edge and a new hostname. */
 final class StartFigures implements Figures {
     private final Run run;
-    private final Ledger ledger;
+    private final OwnershipHistory history;
     private final Map<String, Note.Step> steps = new HashMap<>();
     private final Distribution newEdge = new Distribution();
     private final Map<String, Note.Catalog> awaited = new HashMap<>();
     private final Distribution fromLaunch = new Distribution();
     private final Distribution fromReturn = new Distribution();
 
-    StartFigures(Run run, Ledger ledger) {
+    StartFigures(Run run, OwnershipHistory history) {
         this.run = run;
-        this.ledger = ledger;
+        this.history = history;
     }
 
     @Override
@@ -52,8 +52,9 @@ final class StartFigures implements Figures {
         Note.Step boxesUp = steps.get(Note.Step.BOXES_UP);
         Note.Step imported = steps.get(Note.Step.IMPORT);
         if (boxesUp != null && imported != null) {
-            var firstClaims = ledger.tenures().stream()
-                    .filter(tenure -> ledger.tenuresOf(tenure.slot()).getFirst().equals(tenure))
+            var firstClaims = history.tenures().stream()
+                    .filter(tenure ->
+                            history.tenuresOf(tenure.slot()).getFirst().equals(tenure))
                     .mapToLong(Tenure::claimedAt)
                     .filter(at -> at < run.start())
                     .summaryStatistics();

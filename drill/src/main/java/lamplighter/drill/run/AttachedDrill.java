@@ -9,9 +9,9 @@ import java.util.Objects;
 import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.observe.AuditTail;
 import lamplighter.drill.observe.Observer;
-import lamplighter.drill.observe.Sentinels;
 import lamplighter.drill.observe.StoreClock;
 import lamplighter.drill.observe.StoreMeter;
+import lamplighter.drill.observe.VictimDetector;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.Recorder;
@@ -36,7 +36,7 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                             fleet.store(),
                             Objects.requireNonNullElse(System.getenv("AWS_SECRET_ACCESS_KEY"), ""),
                             recorder);
-                    var sentinels = new Sentinels(observer, fleet.probeOneIn());
+                    var sentinels = new VictimDetector(observer, fleet.probeOneIn());
                     var tasks = new Tasks(progress::trouble)) {
                 StoreClock clock = StoreClock.measure(fleet.store())
                         .orElseThrow(() -> new DrillFailure("cannot read the clock of the store at " + fleet.store()));

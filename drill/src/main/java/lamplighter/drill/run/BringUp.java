@@ -19,12 +19,12 @@ final class BringUp {
     private static final long STILL_FOR = 2 * Time.SECOND;
     private static final long LONGEST_WAIT = 300 * Time.SECOND;
 
-    private final Stage stage;
+    private final DrillContext stage;
     private final Fleet fleet;
     private final AuditTail audit;
     private volatile Supplier<String> state = () -> "";
 
-    BringUp(Stage stage) {
+    BringUp(DrillContext stage) {
         this.stage = stage;
         fleet = stage.fleet();
         audit = new AuditTail(stage.observer());

@@ -23,13 +23,13 @@ final class Faults {
     /** How many victims of one strike are asked what they serve: each such question costs the bucket reads. */
     private static final int MOST_ASKED = 3;
 
-    private final Stage stage;
+    private final DrillContext stage;
     private final AtomicInteger ids = new AtomicInteger();
 
     /** A recorded fault on one or more nodes. */
     private record Hit(long at, List<Integer> ids, List<Watch> watches) {}
 
-    Faults(Stage stage) {
+    Faults(DrillContext stage) {
         this.stage = stage;
     }
 
@@ -161,7 +161,7 @@ final class Faults {
     private boolean isOutage(Event event, List<Victim> victims) {
         return event.action() == Action.CUT_BUCKET
                 && victims.getFirst().machine().role() == Role.BOX
-                && Picker.boxes(victims)
+                && VictimPicker.boxes(victims)
                         >= stage.fleet().machines(Role.BOX).stream()
                                 .filter(Machine::isRunning)
                                 .mapToInt(machine -> machine.nodes().size())
@@ -172,7 +172,7 @@ final class Faults {
         if (!event.action().darkens() || victims.getFirst().machine().role() != Role.BOX || isOutage(event, victims)) {
             return 0;
         }
-        long hostnames = (long) Picker.boxes(victims)
+        long hostnames = (long) VictimPicker.boxes(victims)
                 * stage.scenario().hostnames()
                 / stage.scenario().boxes();
         return ProbeSample.oneIn(hostnames, stage.scenario().edges());

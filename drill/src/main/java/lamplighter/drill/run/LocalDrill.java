@@ -30,7 +30,7 @@ public record LocalDrill(
 
     public void run() throws IOException, InterruptedException {
         Scenario scenario = layout.scenario();
-        List<String> hostnames = Stage.hostnames(0, scenario.hostnames());
+        List<String> hostnames = DrillContext.hostnames(0, scenario.hostnames());
         try (var recorder = new Recorder(dir)) {
             var progress = new Progress(progressOut, recorder);
             try (var fleet = new Fleet(launcher, layout, appCommand, dir, progress::trouble);
@@ -39,20 +39,20 @@ public record LocalDrill(
                     var storeMeter = fleet.meterStore(recorder);
                     var tasks = new Tasks(progress::trouble)) {
                 recorder.note(setup(scenario, fleet));
-                var stage = new Stage(scenario, fleet, observer, recorder, progress, tasks);
+                var stage = new DrillContext(scenario, fleet, observer, recorder, progress, tasks);
                 new BringUp(stage).run(dir.audit(), hostnames);
                 play(stage, storeMeter);
             }
         }
     }
 
-    private static void play(Stage stage, StoreMeter storeMeter) throws InterruptedException {
+    private static void play(DrillContext stage, StoreMeter storeMeter) throws InterruptedException {
         var processMeter = new ProcessMeter(stage.fleet(), stage.recorder());
         stage.progress().say("every hostname is bound; warming up");
         stage.observer().warmUp();
         long start = Time.now() + Observer.LEAD_IN;
         stage.progress().startsAt(start);
-        new Script(stage).play(start);
+        new EventPlayer(stage).play(start);
         var random = new Random(stage.scenario().seed());
         stage.tasks().start(() -> {
             Time.sleepUntil(start);

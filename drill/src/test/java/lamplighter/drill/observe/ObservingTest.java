@@ -58,7 +58,7 @@ class ObservingTest {
     @Test
     void probingGoesOnPastHungProbesAndTheOldOwnerUntilANewGenerationAnswers(@TempDir Path root) throws Exception {
         var dir = new RecordDir(root);
-        var directory = new Directory();
+        var directory = new KnownOwners();
         directory.add("shop.test", 0);
         directory.sawOwner(0, "a", 1);
         try (var edge = new StandInEdge();
@@ -93,7 +93,7 @@ class ObservingTest {
         List<String> hostnames =
                 IntStream.range(0, 2 * seats).mapToObj(i -> "h" + i).toList();
         var dir = new RecordDir(root);
-        var directory = new Directory();
+        var directory = new KnownOwners();
         try (var edge = new StandInEdge();
                 var recorder = new Recorder(dir);
                 var prober = new Prober(
@@ -156,7 +156,7 @@ class ObservingTest {
                         new Scenario.Traffic(0, 1, 0, null),
                         1,
                         "");
-                var sentinels = new Sentinels(observer, 1)) {
+                var sentinels = new VictimDetector(observer, 1)) {
             for (int slot = 0; slot < hostnames.size(); slot++) {
                 observer.directory().add(hostnames.get(slot), slot);
                 observer.directory().sawOwner(slot, "a", 1);

@@ -20,7 +20,7 @@ final class StandInEdge implements AutoCloseable {
             HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4096);
     private final List<HttpExchange> held = new ArrayList<>();
     private final List<String> asked = new ArrayList<>();
-    private Directory.Owner owner;
+    private KnownOwners.Owner owner;
 
     StandInEdge() throws IOException {
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -33,7 +33,7 @@ final class StandInEdge implements AutoCloseable {
     }
 
     synchronized void answerFrom(String box, long generation) {
-        owner = new Directory.Owner(box, generation);
+        owner = new KnownOwners.Owner(box, generation);
     }
 
     synchronized void answerThoseHeld() {

@@ -69,29 +69,29 @@ record Overview(
 
     static Overview of(EdgeProfile edge, Fleet fleet, SlotWatch watch, long now) {
         Roster roster = fleet.roster();
-        var census = new Census(fleet, watch, roster.slots(), now);
+        var membershipDiff = new Census(fleet, watch, roster.slots(), now);
         return new Overview(
                 edge.name(),
                 edge.pool(),
                 roster.epoch(),
                 fleet.trouble(),
-                census.total,
-                census.dark,
-                boxes(roster, fleet, watch, census),
-                dark(fleet, watch, census, now),
+                membershipDiff.total,
+                membershipDiff.dark,
+                boxes(roster, fleet, watch, membershipDiff),
+                dark(fleet, watch, membershipDiff, now),
                 roster.departures().reversed().stream()
                         .limit(LISTED)
                         .map(gone -> new Departure(gone.box(), gone.at().toString(), gone.cause()))
                         .toList(),
-                moves(watch, census, now));
+                moves(watch, membershipDiff, now));
     }
 
-    private static List<Box> boxes(Roster roster, Fleet fleet, SlotWatch watch, Census census) {
+    private static List<Box> boxes(Roster roster, Fleet fleet, SlotWatch watch, Census membershipDiff) {
         Map<String, Integer> loads = new HashMap<>();
-        for (int slot = 0; slot < census.hostnames.length; slot++) {
+        for (int slot = 0; slot < membershipDiff.hostnames.length; slot++) {
             Holder holder = watch.holder(slot);
             if (holder != null) {
-                loads.merge(holder.member().incarnation(), census.hostnames[slot], Integer::sum);
+                loads.merge(holder.member().incarnation(), membershipDiff.hostnames[slot], Integer::sum);
             }
         }
         return roster.members().stream()
@@ -107,9 +107,9 @@ record Overview(
                 .toList();
     }
 
-    private static List<Dark> dark(Fleet fleet, SlotWatch watch, Census census, long now) {
+    private static List<Dark> dark(Fleet fleet, SlotWatch watch, Census membershipDiff, long now) {
         List<Dark> dark = new ArrayList<>();
-        for (Row row : census.longestDark) {
+        for (Row row : membershipDiff.longestDark) {
             if (Lookup.of(fleet, row.hostname()).fields().get("refused") instanceof String reason) {
                 dark.add(new Dark(
                         row.hostname(), reason, watch.darkFor(row.slot(), now).toSeconds()));
@@ -119,13 +119,14 @@ record Overview(
         return dark;
     }
 
-    private static List<Move> moves(SlotWatch watch, Census census, long now) {
+    private static List<Move> moves(SlotWatch watch, Census membershipDiff, long now) {
         return watch.moves().stream()
-                .filter(move -> move.slot() < census.hostnames.length && census.hostnames[move.slot()] > 0)
+                .filter(move ->
+                        move.slot() < membershipDiff.hostnames.length && membershipDiff.hostnames[move.slot()] > 0)
                 .limit(LISTED)
                 .map(move -> new Move(
-                        census.examples[move.slot()],
-                        census.hostnames[move.slot()] - 1,
+                        membershipDiff.examples[move.slot()],
+                        membershipDiff.hostnames[move.slot()] - 1,
                         move.from(),
                         move.to(),
                         move.generation(),

@@ -8,20 +8,20 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.roster.Member;
+import lamplighter.transport.http.AnswerCounter;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
-import lamplighter.transport.http.Tally;
 import lamplighter.transport.http.Upstream;
 
-/** Takes each request from the edge's relay, finds its hostname, and starts its {@link Passage}. */
+/** Takes each request from the edge's relay, finds its hostname, and starts its {@link ProxiedRequest}. */
 public final class Proxy implements Handler {
     private final Routes routes;
     private final TrustedProxies trusted;
-    private final WaitingRoom room;
+    private final HeldRequests room;
     private final ProxyMetrics metrics;
 
-    public Proxy(Routes routes, TrustedProxies trusted, WaitingRoom room, PrometheusRegistry registry) {
+    public Proxy(Routes routes, TrustedProxies trusted, HeldRequests room, PrometheusRegistry registry) {
         this.routes = routes;
         this.trusted = trusted;
         this.room = room;
@@ -44,7 +44,7 @@ public final class Proxy implements Handler {
         String hostname = HostHeader.hostname(host);
         if (hostname != null) {
             trusted.describeClient(headers, exchange.peer(), host);
-            var passage = new Passage(exchange, hostname, routes, room, metrics);
+            var passage = new ProxiedRequest(exchange, hostname, routes, room, metrics);
             exchange.observe(passage);
             passage.route();
         } else if (HostHeader.isAddress(host)) {
@@ -57,7 +57,7 @@ public final class Proxy implements Handler {
     }
 
     @Override
-    public Tally tally() {
+    public AnswerCounter tally() {
         return metrics.tally();
     }
 }

@@ -7,20 +7,20 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
 import lamplighter.node.Meters;
 import lamplighter.protocol.link.Refusal;
+import lamplighter.transport.http.AnswerCounter;
 import lamplighter.transport.http.Answers;
-import lamplighter.transport.http.Tally;
 
 /** What the proxy counts. No label names a hostname. */
 final class ProxyMetrics {
     private final Counter requests;
-    private final Tally tally;
+    private final AnswerCounter tally;
     private final Counter reroutes;
     private final Histogram holds;
 
-    ProxyMetrics(PrometheusRegistry registry, WaitingRoom room) {
+    ProxyMetrics(PrometheusRegistry registry, HeldRequests room) {
         var meters = new Meters(registry, "lamplighter_edge_");
         requests = meters.counter("requests", "Well-formed requests received.");
-        tally = new Tally(
+        tally = new AnswerCounter(
                 meters.counter("refusals", "Requests refused without reaching an app.", "reason"),
                 meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status"));
         reroutes =
@@ -39,7 +39,7 @@ final class ProxyMetrics {
         requests.inc();
     }
 
-    Tally tally() {
+    AnswerCounter tally() {
         return tally;
     }
 

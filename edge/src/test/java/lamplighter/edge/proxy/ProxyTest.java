@@ -54,7 +54,7 @@ class ProxyTest implements Routes {
     private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
     private final List<String> served = new CopyOnWriteArrayList<>();
     private volatile Decision decision = new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
-    private WaitingRoom room;
+    private HeldRequests room;
     private InetSocketAddress edge;
     private HttpClient client;
 
@@ -76,7 +76,7 @@ class ProxyTest implements Routes {
     }
 
     private void start(int seats, Duration patience) throws IOException {
-        room = new WaitingRoom(seats, patience);
+        room = new HeldRequests(seats, patience);
         edge = Relay.toBoxes(group, Limits.BOX, KEY, new Proxy(this, TrustedProxies.NONE, room, metrics))
                 .listen(ANY_PORT);
         client = HttpClient.newBuilder()

@@ -20,8 +20,8 @@ import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
-import lamplighter.protocol.warden.Duty;
 import lamplighter.protocol.warden.Recollection;
+import lamplighter.protocol.warden.WardenRole;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +55,11 @@ public final class Box {
     private final EdgeDirectory edges;
     private final Gate gate;
     private final Scope running;
-    private final Polling polling;
+    private final RosterPolling polling;
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
-    private @Nullable Duty nameless;
+    private @Nullable WardenRole nameless;
     private boolean killing;
     private boolean halted;
     private List<String> past = List.of();
@@ -72,7 +72,7 @@ public final class Box {
         this.apps = apps;
         running = new Scope(context);
         follower = new RosterFollower(context, this::rosterRead);
-        polling = new Polling(running, follower, this::awaited, this::rosterRead);
+        polling = new RosterPolling(running, follower, this::awaited, this::rosterRead);
         edges = new EdgeDirectory(context);
         gate = new LeaseGate(context.scheduler(), () -> current);
     }
@@ -178,12 +178,12 @@ public final class Box {
         return incarnation.isKnownToDrain() || context.elapsed(began, DRAIN_PATIENCE);
     }
 
-    private Polling.Awaited awaited() {
+    private RosterPolling.Awaited awaited() {
         Incarnation incarnation = current;
         if (incarnation != null && incarnation.holdings() == null) {
-            return past.isEmpty() ? Polling.Awaited.FIRST_ADMISSION : Polling.Awaited.READMISSION;
+            return past.isEmpty() ? RosterPolling.Awaited.FIRST_ADMISSION : RosterPolling.Awaited.READMISSION;
         }
-        return drained == null ? Polling.Awaited.NOTHING : Polling.Awaited.NEW_HEIRS;
+        return drained == null ? RosterPolling.Awaited.NOTHING : RosterPolling.Awaited.NEW_HEIRS;
     }
 
     private void rosterRead() {
@@ -205,9 +205,9 @@ public final class Box {
     private void claimName() {
         var scope = new Scope(context);
         claiming = scope;
-        new NameClaim(scope.context(), profile.box(), past, follower.landmarks(), this::incarnate).look();
+        new NameClaim(scope.context(), profile.box(), past, follower.revisionClock(), this::incarnate).look();
         scope.context().after(NAME_USUALLY_FREE, () -> {
-            nameless = Duty.withoutAName(scope, follower, recollection);
+            nameless = WardenRole.withoutAName(scope, follower, recollection);
             nameless.reconsider();
         });
     }

@@ -17,14 +17,14 @@ import lamplighter.protocol.link.LinkListener;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.membership.Heart;
+import lamplighter.protocol.membership.BeatWriter;
 import lamplighter.protocol.membership.Lease;
 import lamplighter.protocol.membership.NameClaim;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Holding;
 import lamplighter.protocol.ownership.Holdings;
-import lamplighter.protocol.placement.Exits;
 import lamplighter.protocol.placement.Fitness;
+import lamplighter.protocol.placement.ShutdownQueue;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
@@ -33,8 +33,8 @@ import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
-import lamplighter.protocol.warden.Duty;
 import lamplighter.protocol.warden.Recollection;
+import lamplighter.protocol.warden.WardenRole;
 import lamplighter.protocol.witness.Vouching;
 import org.jspecify.annotations.Nullable;
 
@@ -70,13 +70,13 @@ final class Incarnation {
     private final Apps apps;
     private final Agent agent;
     private final LocalTick born;
-    private final Heart heart;
+    private final BeatWriter beatWriter;
     private final Lease lease;
     private final Reachability reachability;
     private final Condition condition;
-    private final Audience audience;
+    private final EdgeSessions edgeSessions;
     private final Vouching vouching;
-    private final Duty duty;
+    private final WardenRole duty;
     private Roster known;
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
@@ -107,13 +107,14 @@ final class Incarnation {
         born = context.now();
         known = follower.roster();
 
-        heart = new Heart(context, profile.box(), id, vacancy.tag(), new ForHeart());
+        beatWriter = new BeatWriter(context, profile.box(), id, vacancy.tag(), new ForHeart());
         lease = new Lease(context, new ForLease());
-        reachability = new Reachability(context, heart.grace(), lease, follower);
+        reachability = new Reachability(context, beatWriter.grace(), lease, follower);
         condition = new Condition(context, vacancy.strikes());
-        audience = new Audience(scope, id, new ForAudience());
+        edgeSessions = new EdgeSessions(scope, id, new ForAudience());
         vouching = new Vouching(context, profile.pool(), new ForVouching());
-        duty = new Duty(scope, follower, profile.box(), id, heart, recollection, audience::isLongAttended);
+        duty = new WardenRole(
+                scope, follower, profile.box(), id, beatWriter, recollection, edgeSessions::isLongAttended);
     }
 
     String id() {
@@ -135,17 +136,17 @@ final class Incarnation {
     }
 
     LinkListener<ToBox> accept(Link<ToEdge> link) {
-        return audience.accept(link);
+        return edgeSessions.accept(link);
     }
 
     void start() {
         apps.leaseExtended(id, LocalTick.LONG_AGO); // The guard can seal it from its first beat on.
-        heart.beatSoon();
+        beatWriter.beatSoon();
         duty.reconsider(); // Under throttling the next read of the roster is far off, and the wardens may be dead.
     }
 
     void stateChanged() {
-        heart.beatSoon();
+        beatWriter.beatSoon();
     }
 
     /** After each read of the roster, changed or not. */
@@ -191,15 +192,15 @@ final class Incarnation {
         }
         if (exitJudgedIn != roster.epoch()) {
             exitJudgedIn = roster.epoch();
-            mustWait = Exits.mustWait(roster, member);
+            mustWait = ShutdownQueue.mustWait(roster, member);
             heirsExist = !Fitness.of(roster, _ -> false, false).fit().isEmpty();
         }
-        return mustWait && (heirsExist || context.climate().strained(context.now()));
+        return mustWait && (heirsExist || context.bucketHealth().strained(context.now()));
     }
 
     void end() {
         lease.end();
-        audience.dismiss();
+        edgeSessions.dismiss();
         scope.close();
         if (holdings != null) {
             holdings.abandon();
@@ -214,7 +215,7 @@ final class Incarnation {
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
             reachability.admitted();
             updateLease();
-            heart.beatSoon();
+            beatWriter.beatSoon();
         }
         known = roster;
         if (holdings != null) {
@@ -222,7 +223,7 @@ final class Incarnation {
             vouching.want(roster.settings().witness());
         }
         if (duty.isOn()) {
-            audience.tellAll(); // Edges hear of a new epoch from its writer sooner than from their next poll.
+            edgeSessions.tellAll(); // Edges hear of a new epoch from its writer sooner than from their next poll.
         }
     }
 
@@ -243,11 +244,11 @@ final class Incarnation {
 
     private void updateLease() {
         if (self != null) {
-            lease.update(heart.allowsUntil());
+            lease.update(beatWriter.allowsUntil());
         }
     }
 
-    private final class ForHeart implements Heart.Body {
+    private final class ForHeart implements BeatWriter.Body {
         @Override
         public Beat compose(long sequence) {
             // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
@@ -256,13 +257,13 @@ final class Incarnation {
                     : follower.roster()
                             .timings()
                             .lease(
-                                    context.climate().latency(),
-                                    context.climate().throttling(context.now()));
+                                    context.bucketHealth().latency(),
+                                    context.bucketHealth().throttling(context.now()));
             return new Beat(
                     id,
                     sequence,
                     profile,
-                    condition.state(agent.isDraining(), complaint(), audience.isDeserted()),
+                    condition.state(agent.isDraining(), complaint(), edgeSessions.isDeserted()),
                     stated.toMillis(),
                     self == null ? 0 : self.admitted(),
                     vacancy.follows(),
@@ -271,7 +272,7 @@ final class Incarnation {
                     context.now().since(born).toMillis(),
                     holdings == null ? Beat.Load.NONE : holdings.load(),
                     vouching.named(),
-                    follower.landmarks().bearings(context.now()),
+                    follower.revisionClock().bearings(context.now()),
                     null);
         }
 
@@ -311,7 +312,7 @@ final class Incarnation {
         @Override
         public void extended(LocalTick until) {
             apps.leaseExtended(id, until);
-            audience.leaseChanged();
+            edgeSessions.leaseChanged();
         }
 
         @Override
@@ -326,7 +327,7 @@ final class Incarnation {
             }
             lapsedAt = null;
             reachability.leaseBegan();
-            audience.tellAll();
+            edgeSessions.tellAll();
             requireNonNull(holdings).resume();
         }
 
@@ -334,8 +335,8 @@ final class Incarnation {
         public void lapsed() {
             lapsedAt = context.now();
             apps.freeze();
-            audience.tellAll();
-            context.report(Event.LAPSED, "the lease lapsed, and the apps are frozen: " + heart.trouble());
+            edgeSessions.tellAll();
+            context.report(Event.LAPSED, "the lease lapsed, and the apps are frozen: " + beatWriter.trouble());
         }
     }
 
@@ -347,15 +348,15 @@ final class Incarnation {
 
         @Override
         public void changed(int slot) {
-            audience.slotChanged(slot);
+            edgeSessions.slotChanged(slot);
             settled.cancel();
             if (requireNonNull(holdings).isSettled()) {
-                settled = context.after(SETTLED_FOR, heart::beatSoon);
+                settled = context.after(SETTLED_FOR, beatWriter::beatSoon);
             }
         }
     }
 
-    private final class ForAudience implements Audience.Speaker {
+    private final class ForAudience implements EdgeSessions.Speaker {
         @Override
         public LocalTick leaseUntil() {
             return lease.until();
@@ -397,17 +398,17 @@ final class Incarnation {
     private final class ForVouching implements Vouching.Host {
         @Override
         public List<ToBox.Hello> edges() {
-            return audience.edges();
+            return edgeSessions.edges();
         }
 
         @Override
         public void send(String edge, ToEdge.Challenge challenge) {
-            audience.send(edge, challenge);
+            edgeSessions.send(edge, challenge);
         }
 
         @Override
         public Set<Beat.Witnessed> binding() {
-            return heart.witnesses();
+            return beatWriter.witnesses();
         }
 
         @Override
@@ -417,7 +418,7 @@ final class Incarnation {
 
         @Override
         public void renamed() {
-            heart.beatSoon();
+            beatWriter.beatSoon();
         }
     }
 }

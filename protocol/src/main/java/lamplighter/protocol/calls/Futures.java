@@ -15,7 +15,7 @@ import lamplighter.protocol.bucket.Write;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link Reading} and {@link Pursuit} as futures, for work that is a sequence of steps and not a state machine. Each
+ * {@link RetriedReads} and {@link ConditionalWrite} as futures, for work that is a sequence of steps and not a state machine. Each
  * completes on the protocol thread, so what is chained to it runs there too.
  */
 public final class Futures {
@@ -23,13 +23,13 @@ public final class Futures {
 
     public static CompletableFuture<GetResult> get(Context context, String key, @Nullable ETag known) {
         var result = new CompletableFuture<GetResult>();
-        Reading.get(context, key, known, result::complete);
+        RetriedReads.get(context, key, known, result::complete);
         return result;
     }
 
     public static CompletableFuture<Optional<GetResult.Found>> object(Context context, String key) {
         var result = new CompletableFuture<Optional<GetResult.Found>>();
-        Reading.object(context, key, found -> result.complete(Optional.ofNullable(found)));
+        RetriedReads.object(context, key, found -> result.complete(Optional.ofNullable(found)));
         return result;
     }
 
@@ -37,7 +37,7 @@ public final class Futures {
     public static CompletableFuture<ListResult.Page> list(Context context, String prefix) {
         var result = new CompletableFuture<ListResult.Page>();
         List<ListResult.Entry> entries = new ArrayList<>();
-        Reading.list(context, prefix, page -> {
+        RetriedReads.list(context, prefix, page -> {
             entries.addAll(page.entries());
             if (page.continuation() == null) {
                 result.complete(new ListResult.Page(entries, null, page.now()));
@@ -46,16 +46,16 @@ public final class Futures {
         return result;
     }
 
-    public static CompletableFuture<Pursuit.Outcome> write(Context context, Write write) {
-        var result = new CompletableFuture<Pursuit.Outcome>();
-        Pursuit.start(context, write, result::complete);
+    public static CompletableFuture<ConditionalWrite.Outcome> write(Context context, Write write) {
+        var result = new CompletableFuture<ConditionalWrite.Outcome>();
+        ConditionalWrite.start(context, write, result::complete);
         return result;
     }
 
     /** What the wish throws fails the future. */
-    public static CompletableFuture<Void> amend(Context context, String key, Amendment.Wish wish) {
+    public static CompletableFuture<Void> amend(Context context, String key, ReadModifyWrite.Wish wish) {
         var result = new CompletableFuture<Void>();
-        Amendment.Wish caught = found -> {
+        ReadModifyWrite.Wish caught = found -> {
             try {
                 return wish.over(found);
             } catch (RuntimeException e) {
@@ -63,13 +63,13 @@ public final class Futures {
                 return Optional.empty();
             }
         };
-        Amendment.start(context, key, caught, _ -> result.complete(null));
+        ReadModifyWrite.start(context, key, caught, _ -> result.complete(null));
         return result;
     }
 
     public static CompletableFuture<Void> delete(Context context, String key) {
         var result = new CompletableFuture<Void>();
-        Reading.delete(context, key, () -> result.complete(null));
+        RetriedReads.delete(context, key, () -> result.complete(null));
         return result;
     }
 

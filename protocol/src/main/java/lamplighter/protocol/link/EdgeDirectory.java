@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ public final class EdgeDirectory {
     /**
      * The stored object, oldest edge first.
      *
-     * @param seen when each name was last known to be running; see {@link Enrolment}
+     * @param seen when each name was last known to be running; see {@link EdgeRegistration}
      */
     public record Listing(
             String write,
@@ -78,7 +78,7 @@ public final class EdgeDirectory {
     }
 
     public static void anyPublished(Context context, Consumer<Boolean> any) {
-        Reading.object(context, KEY, found -> any.accept(!edgesIn(found).isEmpty()));
+        RetriedReads.object(context, KEY, found -> any.accept(!edgesIn(found).isEmpty()));
     }
 
     private static List<EdgeProfile> edgesIn(GetResult.@Nullable Found found) {
@@ -99,7 +99,7 @@ public final class EdgeDirectory {
             waiting = new ArrayList<>();
             readAt = context.now();
             paidUntil = paidUntil.orLater(readAt).plus(READ_GAP);
-            Reading.object(context, KEY, found -> {
+            RetriedReads.object(context, KEY, found -> {
                 known = edgesIn(found);
                 reading = false;
                 // Edges reach a new box together. Only a "no" needs a read that began after the question.

@@ -16,7 +16,7 @@ import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.cluster.Timings;
-import lamplighter.protocol.roster.Landmarks;
+import lamplighter.protocol.roster.RevisionClock;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,7 @@ public record Beat(
         @Nullable Witnessed witness,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        List<Landmarks.Bearing> sent,
+        List<RevisionClock.Bearing> sent,
 
         @Nullable Verdict verdict) {
 

@@ -9,11 +9,11 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.calls.Pursuit;
-import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
-import lamplighter.protocol.roster.Landmarks;
+import lamplighter.protocol.roster.RevisionClock;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
@@ -45,30 +45,31 @@ public final class NameClaim {
     private final Context context;
     private final String box;
     private final List<String> ownPast;
-    private final Landmarks landmarks;
+    private final RevisionClock revisionClock;
     private final Consumer<Vacancy> vacant;
-    private @Nullable Silence silence;
+    private @Nullable BeatAge silence;
     private boolean reported;
 
     /** @param ownPast incarnations that this agent has run and stopped, newest first */
-    public NameClaim(Context context, String box, List<String> ownPast, Landmarks landmarks, Consumer<Vacancy> vacant) {
+    public NameClaim(
+            Context context, String box, List<String> ownPast, RevisionClock revisionClock, Consumer<Vacancy> vacant) {
         this.context = context;
         this.box = box;
         this.ownPast = ownPast;
-        this.landmarks = landmarks;
+        this.revisionClock = revisionClock;
         this.vacant = vacant;
     }
 
     public void look() {
         LocalTick began = context.now();
-        Reading.object(context, Beat.key(box), found -> {
+        RetriedReads.object(context, Beat.key(box), found -> {
             if (found == null) {
                 vacate(null, List.of(), null, 0);
                 return;
             }
             boolean bucketStumbled = context.elapsed(began, DEFERENCE);
             if (silence == null || !silence.tag().equals(found.tag()) || bucketStumbled) {
-                Silence first = Silence.first(found.tag(), found.modified(), found.now(), context.now());
+                BeatAge first = BeatAge.first(found.tag(), found.modified(), found.now(), context.now());
                 silence = silence == null ? first : first.after(silence, context.now());
             }
             silence = silence.at(found.now());
@@ -76,13 +77,13 @@ public final class NameClaim {
         });
     }
 
-    private void judge(GetResult.Found found, @Nullable Beat beat, Silence quiet) {
+    private void judge(GetResult.Found found, @Nullable Beat beat, BeatAge quiet) {
         Duration wait = beat == null
                 ? Timings.LONGEST_LEASE
                 : beat.state() == BoxState.COLLECTED ? COLLECTION : beat.lease().plus(DEFERENCE);
         LocalTick now = context.now();
         if (beat != null && !beat.isSealed() && context.elapsed(quiet.since(), GRACE)) {
-            quiet = quiet.watchedSince(landmarks.writtenBy(beat.sent(), found.modified(), found.now(), now));
+            quiet = quiet.watchedSince(revisionClock.writtenBy(beat.sent(), found.modified(), found.now(), now));
         }
         boolean over = quiet.outlasts(wait, now);
         if (beat == null && over) {
@@ -101,7 +102,8 @@ public final class NameClaim {
                     "silent for its lease of %s, and sealed by its successor".formatted(Spans.text(beat.lease()));
             context.report(
                     Event.SEALING_PREDECESSOR, "incarnation %s of %s was %s".formatted(beat.incarnation(), box, cause));
-            Pursuit.start(context, beat.sealed(context.uniqueId(), cause, true).replacing(found.tag()), _ -> look());
+            ConditionalWrite.start(
+                    context, beat.sealed(context.uniqueId(), cause, true).replacing(found.tag()), _ -> look());
         } else {
             if (!reported) {
                 reported = true;

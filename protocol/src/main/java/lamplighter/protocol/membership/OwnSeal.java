@@ -3,7 +3,7 @@ package lamplighter.protocol.membership;
 import java.util.Optional;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.calls.Amendment;
+import lamplighter.protocol.calls.ReadModifyWrite;
 
 /** Seals one's own incarnation, with no wait (rule 6). The caller must have confirmed that its apps have stopped. */
 public final class OwnSeal {
@@ -17,13 +17,13 @@ public final class OwnSeal {
     /** Done once the beat is sealed, or is no longer this incarnation's: a successor's is never touched. */
     public static void seal(
             Context context, String box, String incarnation, String cause, boolean crashed, Runnable done) {
-        Amendment.Wish seal = found -> found == null
+        ReadModifyWrite.Wish seal = found -> found == null
                 ? Optional.empty()
                 : Beat.decode(found.body())
                         .filter(beat -> beat.incarnation().equals(incarnation) && !beat.isSealed())
                         .map(beat ->
                                 beat.sealed(context.uniqueId(), cause, crashed).replacing(found.tag()));
-        Amendment.start(context, Beat.key(box), seal, landed -> {
+        ReadModifyWrite.start(context, Beat.key(box), seal, landed -> {
             if (landed) {
                 context.report(Event.SEALED_SELF, "sealed incarnation %s of %s: %s".formatted(incarnation, box, cause));
             }

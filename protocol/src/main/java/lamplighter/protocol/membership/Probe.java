@@ -6,7 +6,7 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Write;
-import lamplighter.protocol.calls.Pursuit;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * The soundings of an agent that has no beat, because another incarnation holds its name. If that one is dead, this agent may be
  * the only one left to be a warden. On duty it rewrites an object that nobody reads.
  */
-public final class Probe implements Soundings {
+public final class Probe implements BucketContact {
     private static final String KEY = RosterHead.SNAPSHOTS + "probe";
     private static final Duration PERIOD = Duration.ofSeconds(1);
 
     private final Context context;
-    private final Grace grace = new Grace();
+    private final OutageGrace grace = new OutageGrace();
     private Scope duty;
 
     public Probe(Context context) {
@@ -29,7 +29,7 @@ public final class Probe implements Soundings {
     }
 
     @Override
-    public Grace grace() {
+    public OutageGrace grace() {
         return grace;
     }
 
@@ -49,13 +49,14 @@ public final class Probe implements Soundings {
 
     private void write(@Nullable ETag tag) {
         LocalTick began = context.now();
-        Pursuit.start(duty.context(), new Write(KEY, tag, Json.encode(context.uniqueId())), outcome -> {
+        ConditionalWrite.start(duty.context(), new Write(KEY, tag, Json.encode(context.uniqueId())), outcome -> {
             switch (outcome) {
-                case Pursuit.Landed landed -> {
-                    grace.beatLanded(began, context.now(), context.climate().throttledLately(context.now()));
+                case ConditionalWrite.Landed landed -> {
+                    grace.beatLanded(
+                            began, context.now(), context.bucketHealth().throttledLately(context.now()));
                     duty.context().at(began.plus(PERIOD), () -> write(landed.tag()));
                 }
-                case Pursuit.Lost lost ->
+                case ConditionalWrite.Lost lost ->
                     write(lost.current() == null ? null : lost.current().tag());
             }
         });

@@ -62,10 +62,10 @@ final class Addition {
         this.progress = progress;
         fences = new Fences(context, progress);
         for (Assignment assignment : assignments) {
-            Draft.include(names, assignment.hostname());
+            CatalogDraft.include(names, assignment.hostname());
             names.add(assignment.appOrDefault());
             if (Hostname.isWildcard(assignment.hostname())) {
-                names.add(Draft.beneath(assignment.hostname()));
+                names.add(CatalogDraft.beneath(assignment.hostname()));
             }
         }
     }
@@ -104,7 +104,7 @@ final class Addition {
         return new HostChanges.Added(written - moves, moves, assignments.size() - written);
     }
 
-    private Round round(Draft draft) {
+    private Round round(CatalogDraft draft) {
         List<Assignment> due = due(draft);
         Map<String, List<Row>> beneath =
                 due.stream().anyMatch(a -> Hostname.isWildcard(a.hostname())) ? draft.removedByWildcard() : Map.of();
@@ -131,7 +131,7 @@ final class Addition {
     }
 
     /** Ends whatever would go on adding to the hostname's past while that is fenced. */
-    private void take(Draft draft, Assignment assignment, List<Row> covered, Round round) {
+    private void take(CatalogDraft draft, Assignment assignment, List<Row> covered, Round round) {
         Row row = draft.current(assignment.hostname());
         if (row != null && row.isLive()) {
             draft.beginMove(row, assignment.appOrDefault());
@@ -147,7 +147,7 @@ final class Addition {
     }
 
     /** A tombstone for each place where a request for the hostname may have been served. */
-    private static List<Row> past(Draft draft, Assignment assignment, List<Row> covered) {
+    private static List<Row> past(CatalogDraft draft, Assignment assignment, List<Row> covered) {
         var past = new ArrayList<>(draft.rowsOf(assignment.hostname()));
         past.addAll(covered);
         Row held = draft.moving(assignment.hostname());
@@ -165,7 +165,7 @@ final class Addition {
     }
 
     /** The live wildcard that would give the hostname to another app. */
-    private static @Nullable Row rivalWildcard(Draft draft, Assignment assignment) {
+    private static @Nullable Row rivalWildcard(CatalogDraft draft, Assignment assignment) {
         Row wildcard = draft.wildcardOver(assignment.hostname());
         return wildcard != null && wildcard.isLive() && !wildcard.app().equals(assignment.appOrDefault())
                 ? wildcard
@@ -173,7 +173,7 @@ final class Addition {
     }
 
     /** The assignments that are not yet true. Throws if any of them may not be made. */
-    private List<Assignment> due(Draft draft) {
+    private List<Assignment> due(CatalogDraft draft) {
         var due = new LinkedHashMap<String, Assignment>();
         var problems = new ArrayList<OperatorException.Problem>();
         for (Assignment assignment : assignments) {
@@ -199,7 +199,7 @@ final class Addition {
     }
 
     private @Nullable String objection(
-            Assignment assignment, @Nullable String holder, @Nullable Assignment twin, Draft draft) {
+            Assignment assignment, @Nullable String holder, @Nullable Assignment twin, CatalogDraft draft) {
         String hostname = assignment.hostname();
         String app = assignment.appOrDefault();
         if (twin != null && !twin.appOrDefault().equals(app)) {

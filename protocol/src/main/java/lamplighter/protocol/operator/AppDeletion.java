@@ -73,7 +73,7 @@ record AppDeletion(Context context, CatalogWriter writer, String app) {
                         }));
     }
 
-    private int finish(Draft draft, List<Row> purged, int taken) {
+    private int finish(CatalogDraft draft, List<Row> purged, int taken) {
         List<Row> rows = undeleted(draft.rowsOfApp(app));
         if (!rows.isEmpty() && !Set.copyOf(rows).equals(Set.copyOf(purged))) {
             throw new OperatorException(

@@ -55,17 +55,17 @@ final class CatalogWriter {
     private static final class Job<T> {
         final Collection<String> names;
         final Progress progress;
-        final Function<Draft, T> edit;
+        final Function<CatalogDraft, T> edit;
         final CompletableFuture<T> result = new CompletableFuture<>();
         Runnable answer = () -> {};
 
-        Job(Collection<String> names, Progress progress, Function<Draft, T> edit) {
+        Job(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
             this.names = names;
             this.progress = progress;
             this.edit = edit;
         }
 
-        void apply(Draft draft) {
+        void apply(CatalogDraft draft) {
             try {
                 T value = edit.apply(draft);
                 answer = () -> result.complete(value);
@@ -89,7 +89,7 @@ final class CatalogWriter {
      * @param names the hostnames and apps that the edit looks at
      * @param edit may run several times; to refuse, it throws an {@link OperatorException} before changing anything
      */
-    <T> CompletableFuture<T> edit(Collection<String> names, Progress progress, Function<Draft, T> edit) {
+    <T> CompletableFuture<T> edit(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
         if (waiting.size() >= MAX_WAITING) {
             return CompletableFuture.failedFuture(new OperatorException(
                     OperatorException.Kind.UNAVAILABLE, "too many changes are waiting for the bucket; try again"));
@@ -112,7 +112,7 @@ final class CatalogWriter {
         committing = true;
         List<Job<?>> jobs = waiting;
         waiting = new ArrayList<>();
-        var names = new HashSet<>(Set.of(Horizon.REACHED));
+        var names = new HashSet<>(Set.of(GenerationFloor.REACHED));
         jobs.forEach(job -> names.addAll(job.names));
         var batch = new Batch(
                 jobs, names, (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
@@ -136,7 +136,7 @@ final class CatalogWriter {
     /** @param reservation the write that reserved the head for this batch, if any */
     private CompletableFuture<Void> attempt(Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
         return read(batch, losses > 0, reservation, earlier).thenCompose(base -> {
-            var draft = new Draft(base, batch.names());
+            var draft = new CatalogDraft(base, batch.names());
             batch.jobs().forEach(job -> job.apply(draft));
             List<Row> changed = draft.changed();
             if (changed.isEmpty()
@@ -178,7 +178,7 @@ final class CatalogWriter {
 
     private static IntStream pagesFor(Batch batch, CatalogHead head, boolean hurried) {
         return IntStream.concat(
-                Draft.pagesOf(batch.names()),
+                CatalogDraft.pagesOf(batch.names()),
                 Revision.likelyFolded(head, hurried ? 0 : batch.names().size() - 1));
     }
 

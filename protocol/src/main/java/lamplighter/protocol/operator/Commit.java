@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.PageRef;
@@ -46,8 +46,8 @@ record Commit(Session session, Progress progress) {
     CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {
         return Futures.write(session.context(), new Write(CatalogHead.KEY, replaces, Json.encode(head)))
                 .thenApply(outcome -> switch (outcome) {
-                    case Pursuit.Landed _ -> true;
-                    case Pursuit.Lost lost ->
+                    case ConditionalWrite.Landed _ -> true;
+                    case ConditionalWrite.Lost lost ->
                         Optional.ofNullable(lost.current())
                                 .flatMap(current -> Json.decode(current.body(), CatalogHead.class))
                                 .filter(later ->

@@ -6,8 +6,8 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class Halt {
                     context.uniqueId(),
                     found.get().now());
             return Futures.write(context, new Write(RosterHead.KEY, found.get().tag(), Json.encode(halted)))
-                    .thenCompose(outcome -> outcome instanceof Pursuit.Landed ? Futures.done() : impose());
+                    .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed ? Futures.done() : impose());
         });
     }
 

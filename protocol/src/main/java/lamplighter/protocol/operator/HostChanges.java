@@ -55,7 +55,7 @@ public final class HostChanges {
      * @param least does nothing unless that many can be forgotten, or an earlier collection is unfinished
      */
     public CompletableFuture<Collected> collect(long least, Progress progress) {
-        return Session.once(context, session -> new Collector(session, writer, progress).run(least));
+        return Session.once(context, session -> new TombstoneCollector(session, writer, progress).run(least));
     }
 
     /**

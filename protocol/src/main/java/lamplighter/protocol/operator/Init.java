@@ -11,8 +11,8 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Settings;
@@ -73,8 +73,8 @@ public final class Init {
 
     private <T> CompletableFuture<T> createOrRead(String key, T value, Class<T> type) {
         return Futures.write(context, new Write(key, null, Json.encode(value))).thenApply(outcome -> switch (outcome) {
-            case Pursuit.Landed _ -> value;
-            case Pursuit.Lost lost ->
+            case ConditionalWrite.Landed _ -> value;
+            case ConditionalWrite.Lost lost ->
                 Optional.ofNullable(lost.current())
                         .flatMap(current -> Json.decode(current.body(), type))
                         .orElseThrow(() -> OperatorException.damage(key + " is corrupt"));

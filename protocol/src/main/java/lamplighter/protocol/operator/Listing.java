@@ -12,14 +12,14 @@ import lamplighter.protocol.catalog.Row;
 
 /** Every live hostname with how it stands, in alphabetical order, and every box. */
 public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
-    public record Entry(Row row, Standing standing) {}
+    public record Entry(Row row, SlotStatus standing) {}
 
     public static CompletableFuture<Listing> read(Context context, Progress progress) {
         return Session.once(
                 context,
                 session -> liveRows(session)
                         .thenCompose(rows -> session.rosterEvenIfHalted()
-                                .thenCompose(_ -> Survey.begin(session, progress))
+                                .thenCompose(_ -> OwnerSurvey.begin(session, progress))
                                 .thenCompose(survey -> survey.resolve(Integer.MAX_VALUE)
                                         .thenApply(_ -> new Listing(
                                                 rows.stream()

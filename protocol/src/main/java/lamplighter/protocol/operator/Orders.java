@@ -12,8 +12,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Owner;
@@ -38,7 +38,7 @@ final class Orders {
     CompletableFuture<Boolean> tryPlace(Slots.Stored stored, Binding.Order order) {
         Binding ordered = stored.binding().ordering(order, session.context().uniqueId());
         return Futures.write(session.context(), ordered.replacing(stored.tag()))
-                .thenApply(outcome -> outcome instanceof Pursuit.Landed);
+                .thenApply(outcome -> outcome instanceof ConditionalWrite.Landed);
     }
 
     /** Makes sure that each slot serves, or is about to serve, above that generation. */

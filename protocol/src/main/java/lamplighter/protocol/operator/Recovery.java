@@ -11,8 +11,8 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
@@ -110,8 +110,8 @@ public final class Recovery {
         });
     }
 
-    private static boolean hasLanded(Pursuit.Outcome outcome, long floor) {
-        return !(outcome instanceof Pursuit.Lost lost)
+    private static boolean hasLanded(ConditionalWrite.Outcome outcome, long floor) {
+        return !(outcome instanceof ConditionalWrite.Lost lost)
                 || Optional.ofNullable(lost.current())
                         .flatMap(current -> Json.decode(current.body(), RosterHead.class))
                         .filter(head -> head.floor() == floor)

@@ -52,7 +52,7 @@ final class Removal {
 
     private CompletableFuture<Integer> run(List<String> due, boolean mustBeKnown) {
         var names = new HashSet<String>();
-        due.forEach(hostname -> Draft.include(names, hostname));
+        due.forEach(hostname -> CatalogDraft.include(names, hostname));
         return writer.edit(names, progress, draft -> {
                     if (mustBeKnown) {
                         refuseUnknown(draft);
@@ -77,7 +77,7 @@ final class Removal {
                 : Addition.finishing(context, writer, moving).run();
     }
 
-    private void refuseUnknown(Draft draft) {
+    private void refuseUnknown(CatalogDraft draft) {
         var unknown = hostnames.stream()
                 .filter(hostname -> draft.rowsOf(hostname).isEmpty())
                 .map(hostname -> new OperatorException.Problem(hostname, "there is no hostname " + hostname))
@@ -87,7 +87,7 @@ final class Removal {
         }
     }
 
-    private void step(Draft draft, String hostname, Round round) {
+    private void step(CatalogDraft draft, String hostname, Round round) {
         Row row = draft.current(hostname);
         Row wildcard = draft.wildcardOver(hostname);
         if (row == null || !isOurs(row, wildcard)) {

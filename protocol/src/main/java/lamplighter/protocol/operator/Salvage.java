@@ -16,8 +16,8 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Revision;
@@ -52,7 +52,7 @@ final class Salvage {
     /** Both numbers are what the old roster knew, if anything. */
     CompletableFuture<Repair> repair(int openSlots, long highest) {
         return Futures.list(context, Binding.PREFIX)
-                .thenCompose(listing -> CatalogRemains.read(session, progress).thenCompose(remains -> {
+                .thenCompose(listing -> DamagedCatalog.read(session, progress).thenCompose(remains -> {
                     slotsUsed = Math.max(openSlots, remains.slotsInUse());
                     int slots = Math.max(slotsUsed, slotsListed(listing));
                     floor = Math.max(
@@ -121,10 +121,10 @@ final class Salvage {
                         context,
                         binding.replacing(requireNonNull(broken.get(slot)).orElse(null)))
                 // A late commit may have made the object again, and its apps then need their tombstones.
-                .thenCompose(outcome -> outcome instanceof Pursuit.Landed ? Futures.done() : check(slot));
+                .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed ? Futures.done() : check(slot));
     }
 
-    private CompletableFuture<Repair> rebuildCatalog(CatalogRemains remains, int slots, StoreTime now) {
+    private CompletableFuture<Repair> rebuildCatalog(DamagedCatalog remains, int slots, StoreTime now) {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
         floor = Math.max(floor, remains.version() + 2);
         List<Row> rows = remains.rows(floor, slotsOfAppsWithState);
@@ -148,11 +148,11 @@ final class Salvage {
                         ? new PageSweeper(context)
                                 .sweepSoon(session)
                                 .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames(), losses(remains)))
-                        : CatalogRemains.read(session, progress)
+                        : DamagedCatalog.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));
     }
 
-    private List<String> losses(CatalogRemains remains) {
+    private List<String> losses(DamagedCatalog remains) {
         var losses = new ArrayList<>(remains.losses());
         if (!broken.isEmpty()) {
             losses.add("%d slots were missing or corrupt, starting with %s: their apps have lost their committed state"

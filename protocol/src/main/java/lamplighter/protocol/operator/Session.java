@@ -24,18 +24,18 @@ import lamplighter.protocol.time.LocalTick;
 final class Session {
     private static final Duration POLL = Duration.ofMillis(200);
 
-    private final Patience patience;
+    private final CommandDeadline patience;
     private final Context context;
     private final RosterFollower rosters;
-    private final Pace pace;
+    private final RequestPacer pace;
     private final CatalogReader catalogs;
     private final List<CompletableFuture<?>> running = new ArrayList<>();
 
     Session(Context outer) {
-        patience = new Patience(outer, this::fail);
+        patience = new CommandDeadline(outer, this::fail);
         context = patience.context();
         rosters = new RosterFollower(context, () -> {});
-        pace = new Pace(context, rosters);
+        pace = new RequestPacer(context, rosters);
         catalogs = new CatalogReader(context, pace::turn);
     }
 
@@ -68,7 +68,7 @@ final class Session {
         return context;
     }
 
-    Pace pace() {
+    RequestPacer pace() {
         return pace;
     }
 

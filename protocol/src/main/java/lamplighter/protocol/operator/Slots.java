@@ -9,11 +9,11 @@ import java.util.stream.IntStream;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.calls.Pursuit;
 import lamplighter.protocol.ownership.Binding;
-import lamplighter.protocol.roster.Blanks;
 import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.InitialBindings;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +47,8 @@ final class Slots {
                         progress,
                         slot -> create(Binding.blank(slot, write, at)).thenAccept(usual -> foreseeable[0] &= usual))
                 .thenCompose(_ -> session.amendRoster(roster -> roster.slots() < count
-                        ? Optional.of(
-                                Change.opening(count, foreseeable[0] ? new Blanks(roster.slots(), write, at) : null))
+                        ? Optional.of(Change.opening(
+                                count, foreseeable[0] ? new InitialBindings(roster.slots(), write, at) : null))
                         : Optional.empty()));
     }
 
@@ -77,8 +77,8 @@ final class Slots {
     private CompletableFuture<Boolean> create(Binding blank) {
         Write write = blank.replacing(null);
         return Futures.write(session.context(), write).thenCompose(outcome -> switch (outcome) {
-            case Pursuit.Landed landed -> completedFuture(landed.tag().equals(ETag.usualFor(write.body())));
-            case Pursuit.Lost lost ->
+            case ConditionalWrite.Landed landed -> completedFuture(landed.tag().equals(ETag.usualFor(write.body())));
+            case ConditionalWrite.Lost lost ->
                 clearIfLeftOver(blank.slot(), lost.current()).thenApply(_ -> false);
         });
     }
@@ -96,7 +96,7 @@ final class Slots {
         return session.roster()
                 .thenCompose(roster -> binding.isLeftOver(roster)
                         ? Futures.write(session.context(), write)
-                                .thenCompose(outcome -> outcome instanceof Pursuit.Lost lost
+                                .thenCompose(outcome -> outcome instanceof ConditionalWrite.Lost lost
                                         ? clearIfLeftOver(slot, lost.current())
                                         : Futures.done())
                         : Futures.done());

@@ -44,8 +44,8 @@ public record Status(
             return head.handle((_, _) -> true)
                     .thenCompose(_ -> session.rosterEvenIfHalted())
                     .thenCompose(_ -> head)
-                    .thenCompose(catalog ->
-                            Survey.begin(session, progress).thenCompose(survey -> round(session, survey, catalog)));
+                    .thenCompose(catalog -> OwnerSurvey.begin(session, progress)
+                            .thenCompose(survey -> round(session, survey, catalog)));
         });
     }
 
@@ -58,11 +58,11 @@ public record Status(
         return allServed() && movingSlots == 0 && unreadSlots == 0;
     }
 
-    private static CompletableFuture<Status> round(Session session, Survey survey, Catalog earlier) {
+    private static CompletableFuture<Status> round(Session session, OwnerSurvey survey, Catalog earlier) {
         return survey.resolve(ROUND).thenCompose(_ -> {
-            var dark = new HashMap<Integer, Standing>();
+            var dark = new HashMap<Integer, SlotStatus>();
             for (int slot = 0; slot < survey.roster().slots(); slot++) {
-                Standing standing = survey.standing(slot);
+                SlotStatus standing = survey.standing(slot);
                 if (standing != null && standing.isDark()) {
                     dark.put(slot, standing);
                 }

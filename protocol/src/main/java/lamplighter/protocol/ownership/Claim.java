@@ -6,10 +6,10 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.calls.Pursuit;
-import lamplighter.protocol.calls.Reading;
-import lamplighter.protocol.roster.Blanks;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.roster.Departure;
+import lamplighter.protocol.roster.InitialBindings;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *    +--- blocked <--------------------------------------------+
  * </pre>
  *
- * The first heir of a new slot may skip the read, given the roster's {@link Blanks}.
+ * The first heir of a new slot may skip the read, given the roster's {@link InitialBindings}.
  *
  * <p>A write is pursued until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
  */
@@ -34,7 +34,7 @@ final class Claim {
     private static final Duration FIRST_WAIT = Duration.ofMillis(300);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
-    private final Estate estate;
+    private final OwnershipContext ownership;
     private final Context context;
     private final int slot;
     private final Consumer<@Nullable Holding> over;
@@ -49,12 +49,12 @@ final class Claim {
      * @param blanks if given, the first write is made over the blank object, unread
      * @param over is given the holding, or null if the claim was given up
      */
-    Claim(Estate estate, int slot, @Nullable Blanks blanks, Consumer<@Nullable Holding> over) {
-        this.estate = estate;
-        this.context = estate.context();
+    Claim(OwnershipContext ownership, int slot, @Nullable InitialBindings blanks, Consumer<@Nullable Holding> over) {
+        this.ownership = ownership;
+        this.context = ownership.context();
         this.slot = slot;
         this.over = over;
-        estate.turns().add(slot, blanks == null ? this::read : done -> claimUnread(blanks, done));
+        ownership.turns().add(slot, blanks == null ? this::read : done -> claimUnread(blanks, done));
     }
 
     boolean isCallingFor(Duration span) {
@@ -64,11 +64,11 @@ final class Claim {
     void rosterChanged() {
         if (callingSince != null) {
             return;
-        } else if (!estate.shouldHold(slot)) {
+        } else if (!ownership.shouldHold(slot)) {
             retry.cancel();
-            estate.turns().remove(slot);
+            ownership.turns().remove(slot);
             over.accept(null);
-        } else if (blockedBy != null && estate.roster().hasLeft(blockedBy)) {
+        } else if (blockedBy != null && ownership.roster().hasLeft(blockedBy)) {
             queue();
         }
     }
@@ -80,43 +80,43 @@ final class Claim {
         } else if (blockedBy != null) {
             read(() -> {});
         } else {
-            estate.turns().hurry(slot);
+            ownership.turns().hurry(slot);
         }
     }
 
     private void queue() {
         retry.cancel();
         blockedBy = null;
-        estate.turns().add(slot, this::read);
+        ownership.turns().add(slot, this::read);
     }
 
-    private void claimUnread(Blanks blanks, Runnable done) {
+    private void claimUnread(InitialBindings blanks, Runnable done) {
         callingSince = context.now();
         Binding blank = Binding.blank(slot, blanks.write(), blanks.at());
         ETag tag = ETag.usualFor(blank.replacing(null).body());
-        write(blank, tag, estate.follower().storeNow(), estate.roster().epoch(), done);
+        write(blank, tag, ownership.follower().storeNow(), ownership.roster().epoch(), done);
     }
 
     private void read(Runnable done) {
         retry.cancel();
         callingSince = context.now();
         wantedMeanwhile = false;
-        long epoch = estate.roster().epoch();
-        Reading.object(context, Binding.key(slot), found -> judge(found, epoch, done));
+        long epoch = ownership.roster().epoch();
+        RetriedReads.object(context, Binding.key(slot), found -> judge(found, epoch, done));
     }
 
     private void judge(GetResult.@Nullable Found found, long epoch, Runnable done) {
-        Binding binding = estate.reads().check(slot, found);
+        Binding binding = ownership.reads().check(slot, found);
         Owner owner = binding == null ? null : binding.owner();
-        if (found != null && binding != null && estate.self().equals(owner) && claimed == binding.generation()) {
+        if (found != null && binding != null && ownership.self().equals(owner) && claimed == binding.generation()) {
             finish(
-                    new Holding(estate, binding, found.tag(), epoch),
+                    new Holding(ownership, binding, found.tag(), epoch),
                     done); // It landed, and an operator has amended it.
-        } else if (found == null || binding == null || !estate.shouldHold(slot)) {
+        } else if (found == null || binding == null || !ownership.shouldHold(slot)) {
             finish(null, done);
         } else if (owner == null
-                || owner.equals(estate.self())
-                || estate.roster().hasLeft(owner)) {
+                || owner.equals(ownership.self())
+                || ownership.roster().hasLeft(owner)) {
             write(binding, found.tag(), found.now(), epoch, done);
         } else {
             block(owner);
@@ -125,19 +125,19 @@ final class Claim {
     }
 
     private void write(Binding current, ETag tag, StoreTime now, long epoch, Runnable done) {
-        Binding next =
-                current.claimedBy(estate.self(), estate.roster().floor(), context.uniqueId(), cause(current), now);
+        Binding next = current.claimedBy(
+                ownership.self(), ownership.roster().floor(), context.uniqueId(), cause(current), now);
         claimed = next.generation();
-        Pursuit.start(context, next.replacing(tag), outcome -> {
+        ConditionalWrite.start(context, next.replacing(tag), outcome -> {
             switch (outcome) {
-                case Pursuit.Landed landed -> {
-                    estate.reads().wrote(next);
+                case ConditionalWrite.Landed landed -> {
+                    ownership.reads().wrote(next);
                     context.report(
                             Event.CLAIMED,
                             "claimed slot %d at generation %d: %s".formatted(slot, next.generation(), next.cause()));
-                    finish(new Holding(estate, next, landed.tag(), epoch), done);
+                    finish(new Holding(ownership, next, landed.tag(), epoch), done);
                 }
-                case Pursuit.Lost lost -> {
+                case ConditionalWrite.Lost lost -> {
                     context.report(Event.CLAIM_LOST, "slot %d changed under a claim".formatted(slot));
                     judge(lost.current(), epoch, done);
                 }
@@ -149,17 +149,17 @@ final class Claim {
         Owner owner = current.owner();
         if (owner == null) {
             return current.cause();
-        } else if (owner.admitted() <= estate.roster().floor()) {
+        } else if (owner.admitted() <= ownership.roster().floor()) {
             return "the bucket was recovered";
         }
-        Departure departure = estate.roster().departure(owner.incarnation());
+        Departure departure = ownership.roster().departure(owner.incarnation());
         return "box %s left the roster%s".formatted(owner.box(), departure == null ? "" : ": " + departure.cause());
     }
 
     private void block(Owner owner) {
         callingSince = null;
         blockedBy = owner;
-        estate.follower().reach(owner.admitted(), () -> {});
+        ownership.follower().reach(owner.admitted(), () -> {});
         context.report(Event.CLAIM_BLOCKED, "slot %d is still held by %s".formatted(slot, owner.box()));
         if (wantedMeanwhile) {
             read(() -> {});

@@ -98,7 +98,7 @@ final class CommitQueue {
     /** Takes the commits that may be written now. */
     Map<String, byte[]> take() {
         LocalTick now = context.now();
-        LocalTick next = now.plus(context.climate().throttling(now) ? GAP_WHILE_THROTTLED : GAP);
+        LocalTick next = now.plus(context.bucketHealth().throttling(now) ? GAP_WHILE_THROTTLED : GAP);
         var states = new LinkedHashMap<String, byte[]>();
         waiting.forEach((app, entry) -> {
             if (!now.isBefore(allowedAt(app))) {

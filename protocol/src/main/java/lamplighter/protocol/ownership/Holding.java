@@ -8,9 +8,9 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
-import lamplighter.protocol.calls.Attempts;
-import lamplighter.protocol.calls.Pursuit;
-import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.HedgedRetry;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class Holding implements Tenure {
         OVER
     }
 
-    private final Estate estate;
+    private final OwnershipContext ownership;
     private final Context context;
     private final CommitQueue commits;
 
@@ -50,9 +50,9 @@ public final class Holding implements Tenure {
     private boolean queued;
     private Scheduler.Timer pause = Scheduler.Timer.NONE;
 
-    Holding(Estate estate, Binding binding, ETag tag, long readUnderEpoch) {
-        this.estate = estate;
-        this.context = estate.context();
+    Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch) {
+        this.ownership = ownership;
+        this.context = ownership.context();
         this.binding = binding;
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
@@ -101,7 +101,7 @@ public final class Holding implements Tenure {
                     "a state of %d bytes is over the limit of %d".formatted(state.length, Binding.MAX_STATE_BYTES));
         }
         onTheirWay.add(app);
-        estate.agentsThread().execute(() -> {
+        ownership.agentsThread().execute(() -> {
             if (isOwned()) {
                 commits.add(app, state, outcome);
                 proceed();
@@ -118,7 +118,7 @@ public final class Holding implements Tenure {
             return;
         }
         queued = true;
-        estate.turns().add(slot(), done -> {
+        ownership.turns().add(slot(), done -> {
             queued = false;
             String cause = why.get();
             if (cause != null) {
@@ -139,7 +139,7 @@ public final class Holding implements Tenure {
             return;
         }
         pause.cancel();
-        if (estate.roster().touchedIn(slot()) > readUnderEpoch) {
+        if (ownership.roster().touchedIn(slot()) > readUnderEpoch) {
             reread();
         } else if (commits.isEmpty()) {
             if (phase.compareTo(Phase.STOPPED) >= 0) {
@@ -147,7 +147,7 @@ public final class Holding implements Tenure {
             }
         } else if (context.now().isBefore(commits.readyAt())) {
             pause = context.at(commits.readyAt(), this::proceed);
-        } else if (estate.leaseRunning()) {
+        } else if (ownership.leaseRunning()) {
             save();
         }
     }
@@ -163,10 +163,11 @@ public final class Holding implements Tenure {
             return;
         }
         phase = Phase.RETIRING;
-        reason = "box %s handed it over: %s".formatted(estate.self().box(), cause);
-        estate.turns().remove(slot());
-        estate.closed(this);
-        estate.apps()
+        reason = "box %s handed it over: %s".formatted(ownership.self().box(), cause);
+        ownership.turns().remove(slot());
+        ownership.closed(this);
+        ownership
+                .apps()
                 .retire(
                         this,
                         () -> context.scheduler().execute(() -> {
@@ -179,20 +180,20 @@ public final class Holding implements Tenure {
 
     private void reread() {
         calling = true;
-        readUnderEpoch = estate.roster().epoch();
-        Reading.object(context, Binding.key(slot()), this::found);
+        readUnderEpoch = ownership.roster().epoch();
+        RetriedReads.object(context, Binding.key(slot()), this::found);
     }
 
     private void save() {
         calling = true;
         Binding next = binding.committing(commits.take(), context.uniqueId());
-        Pursuit.start(context, next.replacing(tag), Attempts.Urgency.COMMIT, outcome -> {
+        ConditionalWrite.start(context, next.replacing(tag), HedgedRetry.Urgency.COMMIT, outcome -> {
             switch (outcome) {
-                case Pursuit.Landed landed -> {
-                    estate.reads().wrote(next);
-                    estate.receipts().check(landed, () -> saved(next, landed.tag()));
+                case ConditionalWrite.Landed landed -> {
+                    ownership.reads().wrote(next);
+                    ownership.commitConfirmer().check(landed, () -> saved(next, landed.tag()));
                 }
-                case Pursuit.Lost lost -> {
+                case ConditionalWrite.Lost lost -> {
                     commits.putBack(lost.mayHaveLanded());
                     found(lost.current());
                 }
@@ -214,15 +215,15 @@ public final class Holding implements Tenure {
     private void release() {
         calling = true;
         phase = Phase.RELEASING;
-        Binding next =
-                binding.released(context.uniqueId(), reason, estate.follower().storeNow());
-        Pursuit.start(context, next.replacing(tag), outcome -> {
+        Binding next = binding.released(
+                context.uniqueId(), reason, ownership.follower().storeNow());
+        ConditionalWrite.start(context, next.replacing(tag), outcome -> {
             switch (outcome) {
-                case Pursuit.Landed _ -> {
-                    estate.reads().wrote(next);
+                case ConditionalWrite.Landed _ -> {
+                    ownership.reads().wrote(next);
                     released();
                 }
-                case Pursuit.Lost lost -> found(lost.current());
+                case ConditionalWrite.Lost lost -> found(lost.current());
             }
         });
     }
@@ -230,15 +231,15 @@ public final class Holding implements Tenure {
     private void released() {
         phase = Phase.OVER;
         context.report(Event.RELEASED, "released slot %d at generation %d: %s".formatted(slot(), generation(), reason));
-        estate.over(this);
+        ownership.over(this);
     }
 
     /** Someone else has written the binding: an operator, whose amendment is taken up, or a new owner. */
     private void found(GetResult.@Nullable Found found) {
-        Binding current = estate.reads().check(slot(), found);
+        Binding current = ownership.reads().check(slot(), found);
         if (found != null
                 && current != null
-                && estate.self().equals(current.owner())
+                && ownership.self().equals(current.owner())
                 && current.generation() == generation()) {
             binding = current;
             tag = found.tag();
@@ -252,10 +253,10 @@ public final class Holding implements Tenure {
                     "slot %d, generation %d, is no longer this box's; killing its apps"
                             .formatted(slot(), generation()));
             abandon();
-            estate.turns().remove(slot());
-            estate.closed(this);
-            estate.follower().poll();
-            estate.apps().kill(this, () -> context.scheduler().execute(() -> estate.over(this)));
+            ownership.turns().remove(slot());
+            ownership.closed(this);
+            ownership.follower().poll();
+            ownership.apps().kill(this, () -> context.scheduler().execute(() -> ownership.over(this)));
         }
     }
 }

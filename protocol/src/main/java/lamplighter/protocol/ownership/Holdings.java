@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.roster.Blanks;
+import lamplighter.protocol.roster.InitialBindings;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
@@ -37,10 +37,10 @@ public final class Holdings {
     private final RosterFollower follower;
     private final Apps apps;
     private final Host host;
-    private final Turns turns;
+    private final MovePacer turns;
     private final SlotReads reads;
-    private final Receipts receipts;
-    private final Estate estate = new Shared();
+    private final CommitConfirmer commitConfirmer;
+    private final OwnershipContext ownership = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private final ConcurrentMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
     private Roster reconciled;
@@ -62,9 +62,9 @@ public final class Holdings {
         this.apps = apps;
         this.host = host;
         reconciled = known;
-        turns = new Turns(context, host::leaseRunning);
+        turns = new MovePacer(context, host::leaseRunning);
         reads = new SlotReads(context, follower);
-        receipts = new Receipts(context, follower);
+        commitConfirmer = new CommitConfirmer(context, follower);
     }
 
     /** Any thread may ask. */
@@ -139,8 +139,8 @@ public final class Holdings {
     }
 
     private void review(Holding holding) {
-        if (!estate.shouldHold(holding.slot())) {
-            holding.handOver(() -> estate.shouldHold(holding.slot()) ? null : whyLeaving());
+        if (!ownership.shouldHold(holding.slot())) {
+            holding.handOver(() -> ownership.shouldHold(holding.slot()) ? null : whyLeaving());
         }
         holding.proceed();
     }
@@ -157,9 +157,12 @@ public final class Holdings {
                 : "it was " + member.state().text();
     }
 
-    private void claimIfDue(int slot, @Nullable Blanks blanks) {
-        if (estate.shouldHold(slot) && !held.containsKey(slot) && !claims.containsKey(slot) && !reads.isDamaged(slot)) {
-            claims.put(slot, new Claim(estate, slot, blanks, holding -> {
+    private void claimIfDue(int slot, @Nullable InitialBindings blanks) {
+        if (ownership.shouldHold(slot)
+                && !held.containsKey(slot)
+                && !claims.containsKey(slot)
+                && !reads.isDamaged(slot)) {
+            claims.put(slot, new Claim(ownership, slot, blanks, holding -> {
                 claims.remove(slot);
                 if (holding != null) {
                     held.put(slot, holding);
@@ -170,7 +173,7 @@ public final class Holdings {
         }
     }
 
-    private final class Shared implements Estate {
+    private final class Shared implements OwnershipContext {
         @Override
         public Context context() {
             return context;
@@ -197,7 +200,7 @@ public final class Holdings {
         }
 
         @Override
-        public Turns turns() {
+        public MovePacer turns() {
             return turns;
         }
 
@@ -207,8 +210,8 @@ public final class Holdings {
         }
 
         @Override
-        public Receipts receipts() {
-            return receipts;
+        public CommitConfirmer commitConfirmer() {
+            return commitConfirmer;
         }
 
         @Override

@@ -48,7 +48,7 @@ public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> le
 
         var leaving = new HashSet<Integer>();
         all.stream().filter(staying.negate()).forEach(member -> leaving.add(member.number()));
-        leaving.removeAll(Exits.queued(roster));
+        leaving.removeAll(ShutdownQueue.queued(roster));
         if (all.stream().anyMatch(sick)) {
             int[] loads = Loads.byIndex(roster);
             all.stream()

@@ -31,14 +31,14 @@ public record Change(
         @Nullable Settings settings,
         @Nullable String halt,
         @Nullable Long floor,
-        @Nullable Blanks blanks) {
+        @Nullable InitialBindings blanks) {
 
     public static Change ofMembers(List<Departure> left, List<Member> joined, SortedMap<Integer, BoxState> states) {
         return new Change(left, joined, states, null, null, null, null, null, null, null, null);
     }
 
     /** Slots 0 to {@code count - 1} are in use. Their objects must exist already. The count never falls. */
-    public static Change opening(int count, @Nullable Blanks blanks) {
+    public static Change opening(int count, @Nullable InitialBindings blanks) {
         return new Change(null, null, null, null, count, null, null, null, null, null, blanks);
     }
 

@@ -38,7 +38,7 @@ public record Roster(
 
         SortedSet<String> drained,
         List<Departure> departures,
-        @Nullable Blanks blanks) {
+        @Nullable InitialBindings blanks) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
@@ -136,7 +136,7 @@ public record Roster(
     }
 
     /** How the slot's object was created, if this is its first heir and nobody else has had cause to write it. */
-    public @Nullable Blanks blankOf(Move move) {
+    public @Nullable InitialBindings blankOf(Move move) {
         return blanks != null && move.from() == 0 && move.slot() >= blanks.from() ? blanks : null;
     }
 

@@ -19,7 +19,7 @@ final class RosterEdit {
     private @Nullable List<Member> members;
     private SlotTable.Edit heirs;
     private SlotTable.Edit touched;
-    private @Nullable Blanks blanks;
+    private @Nullable InitialBindings blanks;
     private @Nullable SortedSet<String> drained;
     private final List<Departure> departed = new ArrayList<>();
 

@@ -11,8 +11,8 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
-import lamplighter.protocol.calls.Pursuit;
-import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
@@ -33,7 +33,7 @@ public final class RosterFollower {
     private final Context context;
     private final Runnable changed;
     private final ReadQueue reads;
-    private final Landmarks landmarks = new Landmarks();
+    private final RevisionClock revisionClock = new RevisionClock();
 
     private volatile Roster roster = Roster.EMPTY;
     private volatile @Nullable String damage;
@@ -104,8 +104,8 @@ public final class RosterFollower {
         return reads.unanswered();
     }
 
-    public Landmarks landmarks() {
-        return landmarks;
+    public RevisionClock revisionClock() {
+        return revisionClock;
     }
 
     /** Reads the roster, unless a read is under way. */
@@ -148,8 +148,8 @@ public final class RosterFollower {
     /** As above, for a successor of {@link #head}. */
     public void propose(RosterHead next, Consumer<Boolean> landed) {
         proposed = next.writes().getLast();
-        Pursuit.start(context, new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next)), outcome -> {
-            if (outcome instanceof Pursuit.Landed(ETag newTag, StoreTime now)) {
+        ConditionalWrite.start(context, new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next)), outcome -> {
+            if (outcome instanceof ConditionalWrite.Landed(ETag newTag, StoreTime now)) {
                 if (damage == null && next.revision() > requireNonNull(head).revision()) {
                     storeNow = now;
                     adopt(next, requireNonNull(next.advance(roster)), newTag, now);
@@ -177,7 +177,7 @@ public final class RosterFollower {
         if (formatChecked) {
             readHead();
         } else {
-            call = Reading.object(context, Cluster.KEY, this::checkFormat);
+            call = RetriedReads.object(context, Cluster.KEY, this::checkFormat);
         }
     }
 
@@ -208,13 +208,13 @@ public final class RosterFollower {
                         .decode(found.body(), RosterHead.class)
                         .ifPresentOrElse(
                                 read -> {
-                                    landmarks.read(read, began, context.now(), storeNow);
+                                    revisionClock.read(read, began, context.now(), storeNow);
                                     received(read, found, knownRevision);
                                 },
                                 () -> unusable("the roster is corrupt"));
             } else if (result instanceof GetResult.Unchanged(StoreTime now)) {
                 storeNow = now;
-                landmarks.read(requireNonNull(known), began, context.now(), now);
+                revisionClock.read(requireNonNull(known), began, context.now(), now);
                 finish();
             } else {
                 unusable("the roster is missing");
@@ -225,8 +225,8 @@ public final class RosterFollower {
     private Scheduler.Timer insist(String key, @Nullable ETag known, Consumer<GetResult> reply) {
         // Before the first roster, nothing says how many others are asking.
         return roster.members().isEmpty()
-                ? Reading.get(context, key, known, reply)
-                : Reading.insisting(context, key, known, roster.timings().insistence(), reply);
+                ? RetriedReads.get(context, key, known, reply)
+                : RetriedReads.insisting(context, key, known, roster.timings().insistence(), reply);
     }
 
     private void received(RosterHead read, GetResult.Found found, long knownRevision) {
@@ -272,7 +272,7 @@ public final class RosterFollower {
 
     /** A snapshot is deleted once the head has moved on, so its absence is damage only if the head still names it. */
     private void snapshotUnusable(RosterHead.Snapshot snapshot) {
-        call = Reading.object(context, RosterHead.KEY, again -> {
+        call = RetriedReads.object(context, RosterHead.KEY, again -> {
             Optional<RosterHead> now = again == null ? Optional.empty() : Json.decode(again.body(), RosterHead.class);
             if (now.isPresent() && snapshot.equals(now.get().snapshot())) {
                 unusable("the roster's snapshot " + snapshot.key() + " is missing or corrupt");
@@ -303,7 +303,8 @@ public final class RosterFollower {
         if (!haltSent && read.steps().stream().noneMatch(step -> step.change().halt() != null)) {
             haltSent = true;
             RosterHead halted = read.with(Change.halting(reason), context.uniqueId(), storeNow);
-            Pursuit.start(context, new Write(RosterHead.KEY, readTag, Json.encode(halted)), _ -> haltSent = false);
+            ConditionalWrite.start(
+                    context, new Write(RosterHead.KEY, readTag, Json.encode(halted)), _ -> haltSent = false);
         }
     }
 

@@ -21,16 +21,16 @@ final class Demand {
         LocalTick told = LocalTick.LONG_AGO;
 
         @Nullable
-        Contact toldWhom;
+        BoxSession toldWhom;
     }
 
     private final Context context;
     private final Routes routes;
-    private final Fleet fleet;
+    private final BoxSessions fleet;
     private final Set<Integer> fresh = new ConcurrentSkipListSet<>();
     private final Map<Integer, Want> wants = new LinkedHashMap<>();
 
-    Demand(Context context, Routes routes, Fleet fleet) {
+    Demand(Context context, Routes routes, BoxSessions fleet) {
         this.context = context;
         this.routes = routes;
         this.fleet = fleet;
@@ -65,7 +65,7 @@ final class Demand {
 
     private void tell(int slot, Want want, Roster roster, LocalTick now) {
         Routes.Route route = routes.get(slot);
-        Contact heir = route != null && route.hasHolder() ? null : fleet.contact(roster.heir(slot));
+        BoxSession heir = route != null && route.hasHolder() ? null : fleet.contact(roster.heir(slot));
         if (heir != null
                 && (!heir.equals(want.toldWhom) || want.told.plus(TELL_AGAIN).isBefore(now))) {
             want.told = now;

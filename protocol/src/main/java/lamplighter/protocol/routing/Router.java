@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.Debouncer;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.Gathered;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.link.EdgeProfile;
@@ -51,11 +51,11 @@ public final class Router {
     private final RosterFollower follower;
     private final CatalogFollower catalog;
     private final Routes routes;
-    private final Fleet fleet;
+    private final BoxSessions fleet;
     private final Demand demand;
     private final Waiters waiters;
-    private final Announcement announcement;
-    private final Gathered review;
+    private final EdgeKeyPublisher announcement;
+    private final Debouncer review;
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     /** Slots from this one on were opened too lately to have been claimed. Negative before the first roster. */
     private volatile int firstNewSlot = -1;
@@ -72,15 +72,15 @@ public final class Router {
         this.abandon = abandon;
         follower = new RosterFollower(context, this::rosterChanged);
         waiters = new Waiters(context, this::route);
-        announcement = new Announcement(context, profile, this::announced);
-        review = new Gathered(context, GATHER, waiters::review);
+        announcement = new EdgeKeyPublisher(context, profile, this::announced);
+        review = new Debouncer(context, GATHER, waiters::review);
         catalog = new CatalogFollower(context, review::request);
         routes = new Routes(this::routeChanged);
         String run = profile.name() + "/" + context.uniqueId();
         var hearing = new Hearing();
-        fleet = new Fleet(
+        fleet = new BoxSessions(
                 context,
-                member -> new Contact(
+                member -> new BoxSession(
                         context, member, links, new ToBox.Hello(member.incarnation(), run, profile.pool()), hearing),
                 this::left);
         demand = new Demand(context, routes, fleet);
@@ -187,7 +187,7 @@ public final class Router {
 
     /** How long the member's lease runs, by its own word. Any thread may ask. */
     public Duration leaseLeft(Member member) {
-        Contact contact = fleet.contact(member);
+        BoxSession contact = fleet.contact(member);
         LocalTick now = context.now();
         return contact == null ? Duration.ZERO : contact.leaseUntil().leftAt(now);
     }
@@ -196,7 +196,7 @@ public final class Router {
     private @Nullable Decision obstacle(int slot, Routes.@Nullable Route route) {
         if (route == null) {
             Member heir = roster().heir(slot);
-            Contact contact = fleet.contact(heir);
+            BoxSession contact = fleet.contact(heir);
             boolean yetToAsk = heir != null && (contact == null || !contact.hasAnswered());
             return yetToAsk ? new Decision.Hold(Refusal.STARTING) : new Decision.Refuse(Refusal.NO_OWNER);
         }
@@ -271,7 +271,7 @@ public final class Router {
         context.after(LATEST_CALL, fleet::callAll);
     }
 
-    private void left(Contact contact) {
+    private void left(BoxSession contact) {
         if (routes.memberLeft(contact, context.now())) {
             context.report(
                     Event.BOX_ABANDONED,
@@ -283,9 +283,9 @@ public final class Router {
         }
     }
 
-    private final class Hearing implements Contact.Hearer {
+    private final class Hearing implements BoxSession.Hearer {
         @Override
-        public void heard(Contact contact, ToEdge.Word word, boolean first) {
+        public void heard(BoxSession contact, ToEdge.Word word, boolean first) {
             routes.learn(contact, word, first, context.now());
             follower.reach(word.epoch(), () -> {});
             if (!waiters.isEmpty() && !isBucketAway()) {
@@ -299,7 +299,7 @@ public final class Router {
         }
 
         @Override
-        public void lost(Contact contact) {
+        public void lost(BoxSession contact) {
             abandon.accept(contact.member);
         }
     }

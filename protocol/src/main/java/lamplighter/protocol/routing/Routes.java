@@ -23,7 +23,7 @@ final class Routes {
     }
 
     /** @param since when it came to stand so */
-    record Route(Contact contact, long generation, long catalog, Standing standing, LocalTick since) {
+    record Route(BoxSession contact, long generation, long catalog, Standing standing, LocalTick since) {
         Route standing(Standing next, LocalTick now) {
             return new Route(contact, generation, catalog, next, now);
         }
@@ -34,7 +34,7 @@ final class Routes {
     }
 
     private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
-    private final Map<Contact, Set<Integer>> slotsOf = new HashMap<>();
+    private final Map<BoxSession, Set<Integer>> slotsOf = new HashMap<>();
     private final IntConsumer changed;
 
     Routes(IntConsumer changed) {
@@ -46,7 +46,7 @@ final class Routes {
         return routes.get(slot);
     }
 
-    void learn(Contact contact, ToEdge.Word word, boolean complete, LocalTick now) {
+    void learn(BoxSession contact, ToEdge.Word word, boolean complete, LocalTick now) {
         Set<Integer> slots = slotsOf.computeIfAbsent(contact, _ -> new TreeSet<>());
         var dropped = new TreeSet<>(complete ? slots : word.dropped());
         for (ToEdge.Held held : word.held()) {
@@ -70,13 +70,13 @@ final class Routes {
     }
 
     /** Returns whether it left holding anything. */
-    boolean memberLeft(Contact contact, LocalTick now) {
+    boolean memberLeft(BoxSession contact, LocalTick now) {
         Set<Integer> slots = Objects.requireNonNullElse(slotsOf.remove(contact), Set.of());
         slots.forEach(slot -> end(slot, contact, Standing.ORPHANED, now));
         return !slots.isEmpty();
     }
 
-    private void end(int slot, Contact contact, Standing standing, LocalTick now) {
+    private void end(int slot, BoxSession contact, Standing standing, LocalTick now) {
         Route route = routes.get(slot);
         if (route != null && route.contact().equals(contact) && route.hasHolder()) {
             put(slot, route.standing(standing, now));

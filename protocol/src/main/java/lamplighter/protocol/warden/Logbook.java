@@ -11,11 +11,11 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
-import lamplighter.protocol.calls.Pursuit;
-import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.membership.BeatAge;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
@@ -45,9 +45,9 @@ final class Logbook {
             requireNonNull(tag);
         }
 
-        Silence asOf(LocalTick now, StoreTime storeNow) {
+        BeatAge asOf(LocalTick now, StoreTime storeNow) {
             var stamped = new StoreTime(storeNow.epochMillis() - (ageMillis == null ? 0 : ageMillis));
-            return new Silence(new ETag(tag), stamped, storeNow, now.minus(Duration.ofMillis(stoodMillis)));
+            return new BeatAge(new ETag(tag), stamped, storeNow, now.minus(Duration.ofMillis(stoodMillis)));
         }
     }
 
@@ -58,11 +58,11 @@ final class Logbook {
     }
 
     private final Context context;
-    private final Watch watch;
+    private final BeatScanner watch;
     private LocalTick comparedAt = LocalTick.LONG_AGO;
     private boolean busy;
 
-    Logbook(Context context, Watch watch) {
+    Logbook(Context context, BeatScanner watch) {
         this.context = context;
         this.watch = watch;
     }
@@ -76,7 +76,7 @@ final class Logbook {
         comparedAt = context.now();
         if (first || !entries().isEmpty()) {
             busy = true;
-            Reading.object(context, KEY, this::compareWith);
+            RetriedReads.object(context, KEY, this::compareWith);
         }
     }
 
@@ -94,19 +94,20 @@ final class Logbook {
                 .anyMatch(entry -> entry.stoodMillis() > logged.getOrDefault(entry.tag(), 0L) + worthAWrite);
         if (busy) {
             byte[] body = Json.encode(new Page(context.uniqueId(), entries));
-            Pursuit.start(context, new Write(KEY, found == null ? null : found.tag(), body), _ -> busy = false);
+            ConditionalWrite.start(
+                    context, new Write(KEY, found == null ? null : found.tag(), body), _ -> busy = false);
         }
     }
 
     private List<Entry> entries() {
         LocalTick now = context.now();
         var entries = new ArrayList<Entry>();
-        for (Sighting sighting : watch.sightings()) {
-            Silence silence = sighting.silence;
+        for (ObservedBeat observed : watch.observedBeats()) {
+            BeatAge silence = observed.silence;
             Duration stood = silence == null ? Duration.ZERO : now.since(silence.since());
-            if (silence != null && !Beat.signalsSeal(sighting.signal) && stood.compareTo(WORTH_NOTING) > 0) {
+            if (silence != null && !Beat.signalsSeal(observed.signal) && stood.compareTo(WORTH_NOTING) > 0) {
                 entries.add(new Entry(
-                        sighting.box,
+                        observed.box,
                         silence.tag().value(),
                         stood.toMillis(),
                         silence.age().toMillis()));

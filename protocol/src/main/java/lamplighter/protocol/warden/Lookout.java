@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.ListResult;
-import lamplighter.protocol.calls.Reading;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.membership.BeatAge;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
@@ -66,12 +66,12 @@ final class Lookout {
     }
 
     private void look() {
-        var listed = new HashMap<String, Silence>();
+        var listed = new HashMap<String, BeatAge>();
         var ended = new HashSet<String>();
-        Reading.list(context, Beat.PREFIX, page -> {
+        RetriedReads.list(context, Beat.PREFIX, page -> {
             for (ListResult.Entry entry : page.entries()) {
                 String box = entry.key().substring(Beat.PREFIX.length());
-                listed.put(box, Silence.first(entry.tag(), entry.modified(), page.now(), context.now()));
+                listed.put(box, BeatAge.first(entry.tag(), entry.modified(), page.now(), context.now()));
                 int signal = Beat.signalOfSize(entry.size());
                 if (Beat.signalsSeal(signal) || signal == Beat.JOINING) { // A joiner's may be its successor's.
                     ended.add(box);
@@ -83,11 +83,11 @@ final class Lookout {
         });
     }
 
-    private void judge(Map<String, Silence> listed, Set<String> ended) {
+    private void judge(Map<String, BeatAge> listed, Set<String> ended) {
         recollection.note(listed, context.now());
         var found = new HashSet<String>();
         for (Member member : follower.roster().members()) {
-            Silence silence = recollection.of(member.box());
+            BeatAge silence = recollection.of(member.box());
             if (silence == null
                     || !listed.containsKey(member.box())
                     || ended.contains(member.box())
@@ -116,6 +116,6 @@ final class Lookout {
 
     /** More wardens would then only crowd out the beats. */
     private boolean isThrottled() {
-        return context.climate().throttledLately(context.now());
+        return context.bucketHealth().throttledLately(context.now());
     }
 }

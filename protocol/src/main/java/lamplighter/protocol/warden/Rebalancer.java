@@ -26,13 +26,13 @@ final class Rebalancer {
     private static final int REQUESTS_PER_ORPHAN = 3;
 
     private final Context context;
-    private final Watch watch;
+    private final BeatScanner watch;
     private LocalTick lastStep;
     private LocalTick lastDrain = LocalTick.LONG_AGO;
     private LocalTick movesDone = LocalTick.LONG_AGO;
     private boolean levelling;
 
-    Rebalancer(Context context, Watch watch) {
+    Rebalancer(Context context, BeatScanner watch) {
         this.context = context;
         this.watch = watch;
         lastStep = context.now();
@@ -56,7 +56,7 @@ final class Rebalancer {
         boolean calm = context.elapsed(lastStep, STEP)
                 && movesDone.isBefore(context.now())
                 && context.elapsed(lastDrain, AFTER_A_DRAIN)
-                && !context.climate().throttling(context.now());
+                && !context.bucketHealth().throttling(context.now());
         if (!roster.settings().rebalance() || !calm || !(levelling || Levelling.isNeeded(roster, fitness))) {
             return new int[0];
         }
@@ -67,8 +67,8 @@ final class Rebalancer {
         var busy = new HashSet<Integer>();
         var informed = new ArrayList<Levelling.Transfer>();
         for (Levelling.Transfer transfer : transfers) {
-            Sighting giver = watch.of(transfer.from().box());
-            Sighting.Read read = giver.read;
+            ObservedBeat giver = watch.of(transfer.from().box());
+            ObservedBeat.Read read = giver.read;
             if (read != null && read.beat() != null && !context.elapsed(read.at(), BUSY_LIST_GOOD_FOR)) {
                 if (informed.size() < most) {
                     busy.addAll(read.beat().load().busy());

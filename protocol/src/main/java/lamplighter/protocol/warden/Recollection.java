@@ -3,7 +3,7 @@ package lamplighter.protocol.warden;
 import java.util.HashMap;
 import java.util.Map;
 import lamplighter.protocol.cluster.Timings;
-import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.membership.BeatAge;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  * watch one beat for a lease twice.
  */
 public final class Recollection {
-    private Map<String, Silence> byBox = Map.of();
+    private Map<String, BeatAge> byBox = Map.of();
 
     /**
      * Replaces what it knew with a whole listing, and keeps the longer watch of each version that still stands. A beat
      * that has vanished is kept while its box could still serve on it, in case an older version comes back.
      */
-    void note(Map<String, Silence> listed, LocalTick now) {
+    void note(Map<String, BeatAge> listed, LocalTick now) {
         var merged = new HashMap<>(listed);
         merged.replaceAll((box, silence) -> {
-            Silence earlier = byBox.get(box);
+            BeatAge earlier = byBox.get(box);
             if (earlier == null) {
                 return silence;
             }
@@ -35,27 +35,27 @@ public final class Recollection {
         byBox = merged;
     }
 
-    void learnFrom(Watch watch, LocalTick now) {
-        var listed = new HashMap<String, Silence>();
-        for (Sighting sighting : watch.sightings()) {
-            if (sighting.silence != null) {
-                listed.put(sighting.box, sighting.silence);
+    void learnFrom(BeatScanner watch, LocalTick now) {
+        var listed = new HashMap<String, BeatAge>();
+        for (ObservedBeat observed : watch.observedBeats()) {
+            if (observed.silence != null) {
+                listed.put(observed.box, observed.silence);
             }
         }
         note(listed, now);
     }
 
-    void tell(Watch watch) {
-        for (Sighting sighting : watch.sightings()) {
-            Silence earlier = of(sighting.box);
+    void tell(BeatScanner watch) {
+        for (ObservedBeat observed : watch.observedBeats()) {
+            BeatAge earlier = of(observed.box);
             if (earlier != null) {
-                sighting.recall(earlier);
+                observed.recall(earlier);
             }
         }
     }
 
     @Nullable
-    Silence of(String box) {
+    BeatAge of(String box) {
         return byBox.get(box);
     }
 }

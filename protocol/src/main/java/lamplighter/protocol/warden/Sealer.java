@@ -8,8 +8,8 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.membership.Grace;
-import lamplighter.protocol.membership.Silence;
+import lamplighter.protocol.membership.BeatAge;
+import lamplighter.protocol.membership.OutageGrace;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
@@ -28,16 +28,16 @@ final class Sealer {
     private static final Duration LONGEST_WAVE = Duration.ofSeconds(7);
 
     private final Context context;
-    private final Watch watch;
-    private final News news;
-    private final Grace grace;
+    private final BeatScanner watch;
+    private final ChangedBeats news;
+    private final OutageGrace grace;
     private final Withdrawals withdrawals;
     private final String self;
 
-    Sealer(Context context, Watch watch, Grace grace, Withdrawals withdrawals, String self) {
+    Sealer(Context context, BeatScanner watch, OutageGrace grace, Withdrawals withdrawals, String self) {
         this.context = context;
         this.watch = watch;
-        news = new News(context, watch);
+        news = new ChangedBeats(context, watch);
         this.grace = grace;
         this.withdrawals = withdrawals;
         this.self = self;
@@ -49,32 +49,32 @@ final class Sealer {
      */
     LocalTick review(Timings timings, Duration deference) {
         LocalTick next = context.now().plus(READ_SILENT);
-        for (Sighting sighting : watch.sightings()) {
-            if (sighting.busy) {
+        for (ObservedBeat observed : watch.observedBeats()) {
+            if (observed.busy) {
                 continue;
             }
-            Member member = watch.member(sighting.box);
-            if (news.fetch(sighting, member, deference)) {
+            Member member = watch.member(observed.box);
+            if (news.fetch(observed, member, deference)) {
                 continue;
             }
-            Silence silence = sighting.silence;
-            if (member != null && sighting.isRead() && sighting.beat() == null) {
-                sealUnreadable(sighting, member);
-            } else if (silence != null && !Beat.signalsSeal(sighting.signal) && !sighting.box.equals(self)) {
-                next = next.orEarlier(judge(sighting, silence, timings, deference));
+            BeatAge silence = observed.silence;
+            if (member != null && observed.isRead() && observed.beat() == null) {
+                sealUnreadable(observed, member);
+            } else if (silence != null && !Beat.signalsSeal(observed.signal) && !observed.box.equals(self)) {
+                next = next.orEarlier(judge(observed, silence, timings, deference));
             }
         }
         return next;
     }
 
     /** Reads or seals a beat whose time has come, and returns when to look at it again without any news. */
-    private LocalTick judge(Sighting sighting, Silence silence, Timings timings, Duration deference) {
+    private LocalTick judge(ObservedBeat observed, BeatAge silence, Timings timings, Duration deference) {
         LocalTick now = context.now();
-        Beat beat = sighting.isRead() ? sighting.beat() : null;
-        Withdrawals.Notice notice = withdrawals.against(sighting.box, beat);
+        Beat beat = observed.isRead() ? observed.beat() : null;
+        Withdrawals.Notice notice = withdrawals.against(observed.box, beat);
         boolean withdrawn = notice != null && silence.since().isBefore(notice.noticedBy());
-        if (!sighting.isRead() && (withdrawn || sighting.signal == BoxState.EVICTED.signal())) {
-            watch.read(sighting); // So that the seal need not wait for it.
+        if (!observed.isRead() && (withdrawn || observed.signal == BoxState.EVICTED.signal())) {
+            watch.read(observed); // So that the seal need not wait for it.
             return now.plus(READ_SILENT);
         }
         Duration lease =
@@ -84,15 +84,15 @@ final class Sealer {
         due = (notice == null ? due : due.orLater(notice.at())).plus(deference);
         if (now.isBefore(due)) {
             return due;
-        } else if (!sighting.isRead()) {
+        } else if (!observed.isRead()) {
             if (hadItsChance(since, lease, notice, timings, READ_AT_EBB)) {
-                watch.read(sighting); // Only the body says which lease it stated, and when it was sent.
+                watch.read(observed); // Only the body says which lease it stated, and when it was sent.
             }
         } else if (beat != null
                 && hadItsChance(since, lease, notice, timings, 1)
                 && !othersAreReturning()
                 && silence.at(watch.storeNow()).outlasts(lease, now)) {
-            seal(sighting, beat, lease, notice != null);
+            seal(observed, beat, lease, notice != null);
         }
         return now.plus(READ_SILENT);
     }
@@ -116,28 +116,28 @@ final class Sealer {
         return watch.stragglers().areStillComing() && !context.elapsed(grace.lastOutage(), LONGEST_WAVE);
     }
 
-    private void seal(Sighting sighting, Beat beat, Duration lease, boolean witnessed) {
+    private void seal(ObservedBeat observed, Beat beat, Duration lease, boolean witnessed) {
         String silence = (witnessed ? "its witness heard nothing for %s" : "silent for its lease of %s")
                 .formatted(Spans.text(lease));
         Beat sealed = beat.sealed(context.uniqueId(), silence, true);
         watch.rewrite(
-                sighting,
+                observed,
                 sealed,
                 () -> context.report(
                         witnessed ? Event.SEALED_BY_WITNESS : Event.SEALED,
-                        "sealed incarnation %s of %s: %s".formatted(beat.incarnation(), sighting.box, sealed.cause())));
+                        "sealed incarnation %s of %s: %s".formatted(beat.incarnation(), observed.box, sealed.cause())));
     }
 
     /** A member's beat is missing or corrupt, so nothing says which lease it stated. The longest is waited out. */
-    private void sealUnreadable(Sighting sighting, Member member) {
-        Sighting.Read read = requireNonNull(sighting.read);
+    private void sealUnreadable(ObservedBeat observed, Member member) {
+        ObservedBeat.Read read = requireNonNull(observed.read);
         if (read.epoch() < member.admitted()) {
-            watch.read(sighting);
+            watch.read(observed);
         } else if (context.elapsed(read.at(), Timings.LONGEST_LEASE)) {
             String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
             Beat stand = Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted());
             watch.rewrite(
-                    sighting,
+                    observed,
                     stand.sealed(context.uniqueId(), cause, false),
                     () -> context.report(
                             Event.SEALED_UNREADABLE,

@@ -34,7 +34,7 @@ class EdgeDirectoryTest {
         List<LocalTick> reads = new ArrayList<>();
         for (String name : List.of("a", "b", "c")) {
             var published = new CompletableFuture<Boolean>();
-            Enrolment.renew(bench.context(name), new EdgeProfile(name, "p", "key-" + name), published::complete);
+            EdgeRegistration.renew(bench.context(name), new EdgeProfile(name, "p", "key-" + name), published::complete);
             bench.await(published);
             assertThat(check("key-" + name)).isTrue();
             reads.addAll(boxReads());

@@ -56,12 +56,12 @@ class FleetReportsTest {
         bench.runFor(Duration.ofSeconds(30));
 
         assertThat(desk.status().darkHostnames()).isEqualTo(10);
-        Explanation dark = desk.explain("a3.example");
+        AppReport dark = desk.explain("a3.example");
         assertThat(dark.standing().whyDark()).contains("its owner a has not beaten", "lease");
         assertThat(dark.now().since(dark.standing().since())).isBetween(Duration.ofSeconds(21), Duration.ofSeconds(26));
 
         desk.startBoxes("b");
-        Explanation moved = desk.explain("a3.example");
+        AppReport moved = desk.explain("a3.example");
         assertThat(moved.standing().server().box()).isEqualTo("b");
         assertThat(moved.binding().cause()).contains("box a left");
     }

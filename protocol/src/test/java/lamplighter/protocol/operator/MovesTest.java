@@ -102,7 +102,7 @@ class MovesTest {
     }
 
     private void takeCare(CatalogFollower catalog) {
-        new Caretaker(edge, catalog, new HostChanges(edge)).start();
+        new CatalogMaintenance(edge, catalog, new HostChanges(edge)).start();
         bench.runFor(Duration.ofSeconds(20));
     }
 }

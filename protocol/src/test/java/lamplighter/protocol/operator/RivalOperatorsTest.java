@@ -31,7 +31,7 @@ class RivalOperatorsTest {
     void importsThatOverlapAndAreInterruptedAddUpToOneCatalog(@ForAll long seed) {
         var desk = new Desk(seed, 50);
         Bench bench = desk.bench;
-        var dice = new SplittableRandom(seed);
+        var random = new SplittableRandom(seed);
         var follower = new CatalogFollower(bench.context("edge"), () -> {});
         follower.start();
         bench.loseReplies(0.05);
@@ -39,11 +39,11 @@ class RivalOperatorsTest {
         var running = new ArrayList<CompletableFuture<?>>();
 
         for (int i = 0; i < 5; i++) {
-            List<Assignment> file = Desk.numbered("f" + dice.nextInt(3) + "-", dice.nextInt(1, 500));
+            List<Assignment> file = Desk.numbered("f" + random.nextInt(3) + "-", random.nextInt(1, 500));
             file.forEach(assignment -> wanted.add(assignment.hostname()));
             Bench.Machine interrupted = bench.machine("interrupted");
             var _ = new HostChanges(interrupted.context()).add(file, false, Progress.NONE);
-            bench.runFor(Duration.ofMillis(dice.nextInt(800)));
+            bench.runFor(Duration.ofMillis(random.nextInt(800)));
             interrupted.kill();
             running.add(new HostChanges(bench.context("again")).add(file, false, Progress.NONE));
         }
@@ -70,7 +70,7 @@ class RivalOperatorsTest {
     void aHostnameThatRivalsFightOverNeverFallsOrHasTwoApps(@ForAll long seed) {
         var desk = new Desk(seed, 8);
         Bench bench = desk.bench;
-        var dice = new SplittableRandom(seed);
+        var random = new SplittableRandom(seed);
         desk.add("shop.example", "app0");
         desk.startBoxes("a", "b");
         bench.loseReplies(0.05);
@@ -85,8 +85,8 @@ class RivalOperatorsTest {
             if (step % 100 == 0 && step < 1500) {
                 Bench.Machine rival = bench.machine("rival");
                 var _ = new HostChanges(rival.context())
-                        .add(List.of(new Assignment("shop.example", "app" + dice.nextInt(3))), true, Progress.NONE);
-                rival.after(Duration.ofMillis(dice.nextInt(8000)), rival::kill);
+                        .add(List.of(new Assignment("shop.example", "app" + random.nextInt(3))), true, Progress.NONE);
+                rival.after(Duration.ofMillis(random.nextInt(8000)), rival::kill);
             }
             bench.runFor(Duration.ofMillis(15));
             CatalogHead head = desk.head();

@@ -179,7 +179,7 @@ class WildcardsTest {
         Context edge = bench.context("edge");
         var follower = new CatalogFollower(edge, () -> {});
         follower.start();
-        new Caretaker(edge, follower, new HostChanges(edge)).start();
+        new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
         bench.runFor(Duration.ofSeconds(20));
     }
 }

@@ -20,13 +20,13 @@ import org.junit.jupiter.api.Test;
 class EdgeLimitTest {
     private static final int LIMIT = 256;
 
-    private record Edge(String key, Bench.Machine machine, Announcement announcement) {}
+    private record Edge(String key, Bench.Machine machine, EdgeKeyPublisher announcement) {}
 
     private final Bench bench = new Bench(1);
 
     private Edge start(String name, String key) {
         Bench.Machine machine = bench.machine(name);
-        var announcement = new Announcement(machine.context(), new EdgeProfile(name, "p", key), () -> {});
+        var announcement = new EdgeKeyPublisher(machine.context(), new EdgeProfile(name, "p", key), () -> {});
         announcement.begin();
         bench.runUntil(() -> announcement.isPublished() || announcement.isRefused());
         return new Edge(key, machine, announcement);
@@ -60,7 +60,7 @@ class EdgeLimitTest {
         assertThat(edges).allMatch(edge -> edge.announcement().isPublished());
         bench.takeCalls();
 
-        Announcement extra = start("extra").announcement();
+        EdgeKeyPublisher extra = start("extra").announcement();
 
         assertThat(extra.isRefused()).isTrue();
         assertThat(bench.takeCalls())

@@ -13,18 +13,18 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.simulator.fault.BoxFault;
+import lamplighter.simulator.fault.CombinedFault;
 import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.EdgeFault;
+import lamplighter.simulator.fault.FaultSchedule;
 import lamplighter.simulator.fault.OperatorAct;
-import lamplighter.simulator.fault.Plot;
 import lamplighter.simulator.fault.StoreFault;
-import lamplighter.simulator.fault.Storm;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.kernel.Counters;
 import lamplighter.simulator.kernel.World;
-import lamplighter.simulator.store.Mishap;
-import lamplighter.simulator.store.Oddity;
+import lamplighter.simulator.store.RequestFault;
+import lamplighter.simulator.store.StoreQuirk;
 
 /** A range of seeds, run side by side, with the sum of what they reached. */
 public final class Campaign {
@@ -35,10 +35,10 @@ public final class Campaign {
                     StoreFault.values(),
                     OperatorAct.values(),
                     Damage.values(),
-                    Plot.values(),
-                    Storm.Catch.values(),
-                    Mishap.values(),
-                    Oddity.values(),
+                    CombinedFault.values(),
+                    FaultSchedule.Catch.values(),
+                    RequestFault.values(),
+                    StoreQuirk.values(),
                     Command.Exit.values(),
                     Traffic.Outcome.values(),
                     Refusal.values(),

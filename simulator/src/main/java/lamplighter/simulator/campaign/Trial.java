@@ -8,21 +8,21 @@ import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.Checker;
-import lamplighter.simulator.check.Ledger;
 import lamplighter.simulator.check.Recovers;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.Fault;
+import lamplighter.simulator.fault.FaultSchedule;
 import lamplighter.simulator.fault.OperatorAct;
-import lamplighter.simulator.fault.Storm;
-import lamplighter.simulator.fleet.Blueprint;
+import lamplighter.simulator.fleet.FleetSpec;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Traffic;
-import lamplighter.simulator.fleet.Yard;
 import lamplighter.simulator.kernel.Counters;
-import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.World;
-import lamplighter.simulator.store.Oddity;
+import lamplighter.simulator.store.StoreQuirk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,15 +54,15 @@ public final class Trial {
     private static final int HOSTNAMES_ADDED_LATER = 10;
 
     private final Size size;
-    private final Dice dice;
-    private final Yard yard;
-    private final Ledger ledger;
+    private final SeededRandom random;
+    private final SimulatedFleet fleet;
+    private final BucketHistory history;
 
     private Trial(World world, Size size) {
         this.size = size;
-        this.dice = world.forkDice();
-        this.yard = new Yard(world, size == Size.SMALL ? smallFleet() : referenceFleet());
-        this.ledger = Checker.installAll(yard);
+        this.random = world.forkDice();
+        this.fleet = new SimulatedFleet(world, size == Size.SMALL ? smallFleet() : referenceFleet());
+        this.history = Checker.installAll(fleet);
     }
 
     public static Verdict run(long seed, Size size, @Nullable Consumer<String> trace) {
@@ -77,60 +77,61 @@ public final class Trial {
     }
 
     private void run() {
-        yard.world().trace("SEED", yard.blueprint()::toString);
-        yard.open();
-        int hostnames = yard.blueprint().hostnames() + HOSTNAMES_ADDED_LATER;
+        fleet.world().trace("SEED", fleet.spec()::toString);
+        fleet.open();
+        int hostnames = fleet.spec().hostnames() + HOSTNAMES_ADDED_LATER;
         var traffic = size == Size.SMALL
-                ? new Traffic(yard, hostnames, dice.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _, _) -> {})
-                : new Traffic(yard, hostnames, 200, 1.1, 0.05, (_, _, _) -> {});
-        new Storm(yard, ledger, STORM).brew(someKindsOfFault(), dice.between(4, 24));
-        yard.runFor(STORM);
+                ? new Traffic(fleet, hostnames, random.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _, _) -> {})
+                : new Traffic(fleet, hostnames, 200, 1.1, 0.05, (_, _, _) -> {});
+        new FaultSchedule(fleet, history, STORM).brew(someKindsOfFault(), random.between(4, 24));
+        fleet.runFor(STORM);
         heal();
-        yard.runFor(CALM);
+        fleet.runFor(CALM);
         traffic.stop();
-        new Recovers(yard, ledger).within(LAST_CHECK);
+        new Recovers(fleet, history).within(LAST_CHECK);
     }
 
     /** The faults end by themselves. What they may leave is a fleet with no box that is allowed to serve. */
     private void heal() {
-        yard.world().trace("SEED", () -> "the faults are over");
-        yard.world().timeline().after(Duration.ofSeconds(10), () -> {
-            Set<String> drained = ledger.roster().drained();
-            if (yard.boxes().stream()
-                    .noneMatch(box -> box.willingSince() <= yard.world().now()
+        fleet.world().trace("SEED", () -> "the faults are over");
+        fleet.world().timeline().after(Duration.ofSeconds(10), () -> {
+            Set<String> drained = history.roster().drained();
+            if (fleet.boxes().stream()
+                    .noneMatch(box -> box.willingSince() <= fleet.world().now()
                             && box.process().isAlive()
                             && !drained.contains(box.name()))) {
-                yard.addBox(yard.blueprint().pools().getFirst().name(), 1);
+                fleet.addBox(fleet.spec().pools().getFirst().name(), 1);
             }
         });
     }
 
     private List<Fault> someKindsOfFault() {
         var kinds = new ArrayList<>(Fault.ALL);
-        if (dice.chance(0.7)) { // Between damage and recovery little is promised, so most runs do without.
+        if (random.chance(0.7)) { // Between damage and recovery little is promised, so most runs do without.
             kinds.removeIf(kind -> kind instanceof Damage || kind == OperatorAct.NEEDLESS_RECOVER);
         }
-        return dice.someOf(kinds, dice.oneOf(List.of(2, 4, 8, 16, kinds.size())));
+        return random.someOf(kinds, random.oneOf(List.of(2, 4, 8, 16, kinds.size())));
     }
 
-    private Blueprint smallFleet() {
-        int boxes = dice.between(3, dice.oneOf(List.of(4, 8, 8, 30)));
-        int slots = dice.oneOf(List.of(1, 3, 16, CatalogHead.MAX_SLOTS, CatalogHead.MAX_SLOTS));
+    private FleetSpec smallFleet() {
+        int boxes = random.between(3, random.oneOf(List.of(4, 8, 8, 30)));
+        int slots = random.oneOf(List.of(1, 3, 16, CatalogHead.MAX_SLOTS, CatalogHead.MAX_SLOTS));
         Settings settings = Settings.DEFAULT
-                .withLeaseMillis(dice.oneOf(List.of(0, 0, 0, 0, 2, 4, 12, 20)) * 1000L)
-                .withWitness(dice.chance(0.3));
-        int hostnames = dice.chance(0.02) ? dice.between(500, 530) : dice.between(4, 4 * boxes); // Pages start at 512.
-        return Blueprint.of(boxes, dice.between(0, 3), hostnames, slots, settings, someOddities());
+                .withLeaseMillis(random.oneOf(List.of(0, 0, 0, 0, 2, 4, 12, 20)) * 1000L)
+                .withWitness(random.chance(0.3));
+        int hostnames =
+                random.chance(0.02) ? random.between(500, 530) : random.between(4, 4 * boxes); // Pages start at 512.
+        return FleetSpec.of(boxes, random.between(0, 3), hostnames, slots, settings, someOddities());
     }
 
-    private Blueprint referenceFleet() {
-        Settings settings = Settings.DEFAULT.withWitness(dice.chance(0.3));
-        return Blueprint.of(600, dice.between(3, 5), 40_000, CatalogHead.DEFAULT_SLOTS, settings, someOddities());
+    private FleetSpec referenceFleet() {
+        Settings settings = Settings.DEFAULT.withWitness(random.chance(0.3));
+        return FleetSpec.of(600, random.between(3, 5), 40_000, CatalogHead.DEFAULT_SLOTS, settings, someOddities());
     }
 
-    private Set<Oddity> someOddities() {
-        var oddities = EnumSet.allOf(Oddity.class);
-        oddities.removeIf(_ -> dice.nextBoolean());
-        return oddities;
+    private Set<StoreQuirk> someOddities() {
+        var quirks = EnumSet.allOf(StoreQuirk.class);
+        quirks.removeIf(_ -> random.nextBoolean());
+        return quirks;
     }
 }

@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.kernel.MachineClock;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class BeatingBoxLives extends Checker {
     private final Set<ToBox.Withdrawal> withdrawals = new HashSet<>();
 
-    BeatingBoxLives(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    BeatingBoxLives(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
     public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
-        if (before == null || after == null || ledger.isDamaged()) {
+        if (before == null || after == null || history.isDamaged()) {
             return;
         }
-        Life life = ledger.life(before.incarnation());
+        IncarnationHistory life = history.life(before.incarnation());
         if (!after.incarnation().equals(before.incarnation())) {
             if (!before.isSealed()) {
                 throw broken("%s replaced the beat of %s, which was not sealed".formatted(writer, life));
@@ -45,7 +45,7 @@ final class BeatingBoxLives extends Checker {
         withdrawals.add(withdrawal);
     }
 
-    private void checkAge(Uplink writer, Life life) {
+    private void checkAge(Uplink writer, IncarnationHistory life) {
         Beat last = life.lastBeat();
         boolean withdrawn = last.witness() != null
                 && withdrawals.contains(new ToBox.Withdrawal(

@@ -4,59 +4,59 @@ import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Observer;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 
 /** Holds the fleet to one promise. It hears of every write and every step, and looks only at what they could change. */
 public abstract class Checker implements History, Observer {
-    final Yard yard;
-    final Ledger ledger;
+    final SimulatedFleet fleet;
+    final BucketHistory history;
 
-    Checker(Yard yard, Ledger ledger) {
-        this.yard = yard;
-        this.ledger = ledger;
+    Checker(SimulatedFleet fleet, BucketHistory history) {
+        this.fleet = fleet;
+        this.history = history;
     }
 
     /** Puts a checker for every promise on a fleet that has not started yet. A violation ends the run. */
-    public static Ledger installAll(Yard yard) {
-        return installAll(yard, missed -> {
+    public static BucketHistory installAll(SimulatedFleet fleet) {
+        return installAll(fleet, missed -> {
             throw missed;
         });
     }
 
     /** As above, but the run may go on after a missed deadline. */
-    public static Ledger installAll(Yard yard, Consumer<Violation> missedDeadline) {
-        var ledger = new Ledger(yard);
-        yard.store().shelf().watch(ledger);
-        yard.watch(ledger);
+    public static BucketHistory installAll(SimulatedFleet fleet, Consumer<Violation> missedDeadline) {
+        var history = new BucketHistory(fleet);
+        fleet.store().table().watch(history);
+        fleet.watch(history);
         List.of(
-                        new OneServer(yard, ledger),
-                        new SealedMeansStopped(yard, ledger),
-                        new BeatingBoxLives(yard, ledger),
-                        new OnlySealedLeave(yard, ledger),
-                        new GenerationsRise(yard, ledger),
-                        new LawfulHandover(yard, ledger),
-                        new CommitsKept(yard, ledger),
-                        new RightBox(yard, ledger),
-                        new DamageStopsServing(yard, ledger),
-                        new DeathKnownIn45(yard, ledger, missedDeadline),
-                        new ReboundIn60(yard, ledger, missedDeadline))
+                        new OneServer(fleet, history),
+                        new SealedMeansStopped(fleet, history),
+                        new BeatingBoxLives(fleet, history),
+                        new OnlySealedLeave(fleet, history),
+                        new GenerationsRise(fleet, history),
+                        new LawfulHandover(fleet, history),
+                        new CommitsKept(fleet, history),
+                        new RightBox(fleet, history),
+                        new DamageStopsServing(fleet, history),
+                        new DeathKnownIn45(fleet, history, missedDeadline),
+                        new ReboundIn60(fleet, history, missedDeadline))
                 .forEach(Checker::install);
-        return ledger;
+        return history;
     }
 
     public final void install() {
-        ledger.tell(this);
-        yard.watch(this);
+        history.tell(this);
+        fleet.watch(this);
     }
 
     final long now() {
-        return yard.world().now();
+        return fleet.world().now();
     }
 
     /** Whether an assumption has failed under this agent: the bucket is damaged, or the agent's clock stood still. */
     final boolean isExcused(Agent agent) {
-        Life life = ledger.life(agent.apps().incarnation());
-        return ledger.isDamaged() || (life != null && life.isDeceived());
+        IncarnationHistory life = history.life(agent.apps().incarnation());
+        return history.isDamaged() || (life != null && life.isDeceived());
     }
 
     final Violation broken(String detail) {

@@ -12,7 +12,7 @@ import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 
 /**
@@ -33,8 +33,8 @@ final class CommitsKept extends Checker {
     private final Set<Integer> remade = new HashSet<>();
     private long lastCountBeforeRecovery;
 
-    CommitsKept(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    CommitsKept(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     static boolean sameStates(Binding one, Binding other) {
@@ -60,11 +60,11 @@ final class CommitsKept extends Checker {
 
     @Override
     public void rosterWritten(Roster before, Roster after) {
-        if (ledger.isDamaged() || after.floor() != before.floor()) {
+        if (history.isDamaged() || after.floor() != before.floor()) {
             return;
         }
         for (int slot = before.slots(); slot < after.slots(); slot++) {
-            Binding binding = ledger.binding(slot);
+            Binding binding = history.binding(slot);
             if (binding != null && !binding.states().isEmpty()) {
                 throw broken("slot %d was opened with the state of %s"
                         .formatted(slot, binding.states().keySet()));
@@ -74,7 +74,7 @@ final class CommitsKept extends Checker {
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        if (ledger.isDamaged() || clearsLeftover(after)) {
+        if (history.isDamaged() || clearsLeftover(after)) {
             return;
         }
         before.states().forEach((app, state) -> {
@@ -96,7 +96,7 @@ final class CommitsKept extends Checker {
 
     @Override
     public void committed(Tenure tenure, String app, long count, Tenure.Commit outcome) {
-        if (ledger.isDamaged() || count <= lastCountBeforeRecovery) {
+        if (history.isDamaged() || count <= lastCountBeforeRecovery) {
             return;
         }
         if (outcome == Tenure.Commit.FENCED) {
@@ -122,7 +122,7 @@ final class CommitsKept extends Checker {
     @Override
     public void woke(Agent agent, Tenure tenure, String app, long count) {
         if (isCurrent(tenure)
-                && !ledger.isDamaged()
+                && !history.isDamaged()
                 && count < newestSaved.getOrDefault(app, 0L)
                 && !awaitsPurgeElsewhere(app, tenure.slot())) {
             throw broken("%s woke with commit %d, but %d was saved".formatted(app, count, newestSaved.get(app)));
@@ -131,8 +131,8 @@ final class CommitsKept extends Checker {
 
     @Override
     public void admitted(Agent agent, Decision.Forward route) {
-        TrueCatalog.Deletion deletion = ledger.catalog().deletionOf(route.app());
-        Binding binding = ledger.binding(route.slot());
+        TrueCatalog.Deletion deletion = history.catalog().deletionOf(route.app());
+        Binding binding = history.binding(route.slot());
         long count = binding == null ? 0 : countIn(binding.states().get(route.app()));
         if (route.catalog() > deletion.version() && count > 0 && count < deletion.count() && !isExcused(agent)) {
             throw broken(route.app() + " was deleted and added again, and inherits the old state");
@@ -143,7 +143,7 @@ final class CommitsKept extends Checker {
     public void recovering(boolean done) {
         if (done) {
             newestSaved.clear();
-            lastCountBeforeRecovery = yard.nextCount();
+            lastCountBeforeRecovery = fleet.nextCount();
         }
     }
 
@@ -154,13 +154,13 @@ final class CommitsKept extends Checker {
 
     /** Only on an operator's word, and never by an old order that finds a new app of the same name. */
     private boolean mayPurge(String app, long count, Binding after) {
-        TrueCatalog.Deletion last = ledger.catalog().deletionOf(app);
+        TrueCatalog.Deletion last = history.catalog().deletionOf(app);
         return doomed.contains(app) && (count < last.count() || after.purged().getOrDefault(app, 0L) > last.version());
     }
 
     /** Once its tombstones are collected, the name of a deleted app can get a new slot before the old one is purged. */
     private boolean awaitsPurgeElsewhere(String app, int slot) {
-        Binding old = ledger.binding(savedIn.getOrDefault(app, slot));
+        Binding old = history.binding(savedIn.getOrDefault(app, slot));
         return old != null && old.slot() != slot && awaitsPurge(app, old);
     }
 
@@ -174,11 +174,11 @@ final class CommitsKept extends Checker {
     }
 
     private boolean isOpen(int slot) {
-        return slot < ledger.roster().slots();
+        return slot < history.roster().slots();
     }
 
     private boolean isCurrent(Tenure tenure) {
-        Binding binding = ledger.binding(tenure.slot());
+        Binding binding = history.binding(tenure.slot());
         return binding != null && binding.generation() == tenure.generation();
     }
 

@@ -5,7 +5,7 @@ import java.util.Map;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.simulator.fleet.Agent;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.store.StoredObject;
 
@@ -23,14 +23,14 @@ final class DamageStopsServing extends Checker {
     private final Map<Agent, Betrayal> betrayals = new HashMap<>();
     private boolean missing;
 
-    DamageStopsServing(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    DamageStopsServing(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
     public void damaged(String key) {
         if (key.equals(RosterHead.KEY)) {
-            StoredObject stored = yard.store().shelf().peek(key);
+            StoredObject stored = fleet.store().table().peek(key);
             missing = stored == null;
             long left = Json.decode(stored == null ? new byte[0] : stored.body(), RosterHead.class)
                     .map(RosterHead::epoch)
@@ -38,7 +38,7 @@ final class DamageStopsServing extends Checker {
             epochs.forEach((agent, epoch) -> {
                 if (epoch > left) {
                     betrayals.putIfAbsent(
-                            agent, new Betrayal(now(), yard.store().awayUntil()));
+                            agent, new Betrayal(now(), fleet.store().awayUntil()));
                 } else if (betrayals.containsKey(agent)
                         && now() < betrayals.get(agent).hiddenUntil()) {
                     betrayals.remove(agent);
@@ -59,7 +59,7 @@ final class DamageStopsServing extends Checker {
             }
             epochs.put(agent, epoch);
         }
-        if (missing && yard.store().shelf().peek(RosterHead.KEY) != null) {
+        if (missing && fleet.store().table().peek(RosterHead.KEY) != null) {
             missing = false;
             betrayals.clear(); // If-Match has created it again, perhaps as the very next version.
         }

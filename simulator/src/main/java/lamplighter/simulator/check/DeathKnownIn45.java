@@ -15,7 +15,7 @@ import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.BoxMachine;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 
 /**
  * Every box that can reach the bucket knows of a death within 45 s of the last stored beat; or, where that is later,
@@ -39,7 +39,7 @@ final class DeathKnownIn45 extends Checker {
     /** A call that was lost in a cut is sent again within 2.5 s. */
     private static final long READ_AFTER_A_CUT = 3 * SECOND;
 
-    private record Admitted(Member member, Life life) {}
+    private record Admitted(Member member, IncarnationHistory life) {}
 
     /** Everyone who was ever admitted, until no box can still believe in them. */
     private final List<Admitted> admitted = new ArrayList<>();
@@ -51,10 +51,10 @@ final class DeathKnownIn45 extends Checker {
     private final Map<Agent, Long> firstChanceToRead = new HashMap<>();
     private final Consumer<Violation> missed;
 
-    DeathKnownIn45(Yard yard, Ledger ledger, Consumer<Violation> missed) {
-        super(yard, ledger);
+    DeathKnownIn45(SimulatedFleet fleet, BucketHistory history, Consumer<Violation> missed) {
+        super(fleet, history);
         this.missed = missed;
-        yard.world().timeline().every(SWEEP, () -> {
+        fleet.world().timeline().every(SWEEP, () -> {
             noteWhoIsInTouch();
             admitted.removeIf(this::isKnownToAll);
         });
@@ -63,7 +63,7 @@ final class DeathKnownIn45 extends Checker {
     @Override
     public void rosterWritten(Roster before, Roster after) {
         for (Member member : after.members()) {
-            Life life = member.admitted() > before.epoch() ? ledger.life(member.incarnation()) : null;
+            IncarnationHistory life = member.admitted() > before.epoch() ? history.life(member.incarnation()) : null;
             if (life != null) {
                 admitted.add(new Admitted(member, life));
             }
@@ -77,11 +77,11 @@ final class DeathKnownIn45 extends Checker {
         }
 
         long afterAWatch = Math.max(AFTER_RETURN, silent.life.lastBeat().lease().toNanos() + BEYOND_A_WATCH);
-        if (now() - ledger.soundSince() < afterAWatch) {
+        if (now() - history.soundSince() < afterAWatch) {
             return false;
         }
-        boolean believed = lists(ledger.roster(), silent.member);
-        for (BoxMachine box : yard.boxes()) {
+        boolean believed = lists(history.roster(), silent.member);
+        for (BoxMachine box : fleet.boxes()) {
             if (box.process().isAlive() && lists(box.agent().box().roster(), silent.member)) {
                 believed = true;
                 long inTouch = now() - box.inTouchSince();
@@ -99,7 +99,7 @@ final class DeathKnownIn45 extends Checker {
     }
 
     private void noteWhoIsInTouch() {
-        for (BoxMachine box : yard.boxes()) {
+        for (BoxMachine box : fleet.boxes()) {
             if (box.inTouchSince() <= now()) {
                 spellsInTouch.computeIfAbsent(box, _ -> new TreeMap<>()).put(box.inTouchSince(), now());
                 firstInTouch.putIfAbsent(box.agent(), box.inTouchSince());
@@ -119,21 +119,21 @@ final class DeathKnownIn45 extends Checker {
     }
 
     private long firstReach(Agent agent) {
-        return Math.min(ledger.firstBeatOf(agent), firstInTouch.getOrDefault(agent, Long.MAX_VALUE));
+        return Math.min(history.firstBeatOf(agent), firstInTouch.getOrDefault(agent, Long.MAX_VALUE));
     }
 
     /** A beat is dated from reads of the roster that lie up to one deadline before it, if its writer has seen a pulse. */
-    private boolean canDate(BoxMachine box, Life dead) {
+    private boolean canDate(BoxMachine box, IncarnationHistory dead) {
         long lastBeat = dead.lastBeatAt();
         long since = lastBeat - DEADLINE;
         Map.Entry<Long, Long> spell =
                 spellsInTouch.getOrDefault(box, new TreeMap<>()).floorEntry(since);
-        return ledger.firstBeatOf(dead.agent()) < lastBeat - Timings.PULSE.toNanos()
+        return history.firstBeatOf(dead.agent()) < lastBeat - Timings.PULSE.toNanos()
                 && !forgot(box, lastBeat)
                 && spell != null
                 && spell.getValue() >= lastBeat - SECOND
-                && !yard.store().shelf().clockSteppedSince(since)
-                && yard.boxes().stream().noneMatch(other -> other.clockStoodSince(since));
+                && !fleet.store().table().clockSteppedSince(since)
+                && fleet.boxes().stream().noneMatch(other -> other.clockStoodSince(since));
     }
 
     /** Whether its agent is newer than that time, and has had no roster, nor a chance of one, before this spell. */

@@ -6,7 +6,7 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 
 /**
@@ -17,8 +17,8 @@ final class GenerationsRise extends Checker {
     private final Map<Integer, Long> highestIssued = new HashMap<>();
     private final Map<String, Decision.Forward> lastServed = new HashMap<>();
 
-    GenerationsRise(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    GenerationsRise(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
@@ -35,7 +35,7 @@ final class GenerationsRise extends Checker {
         Owner owner = after.owner();
         if (owner != null && (!owner.equals(before.owner()) || after.generation() != before.generation())) {
             boolean ofThisEra =
-                    !ledger.isDamaged() && owner.admitted() > ledger.roster().floor();
+                    !history.isDamaged() && owner.admitted() > history.roster().floor();
             long highest = ofThisEra ? highestIssued.getOrDefault(after.slot(), 0L) : before.generation();
             if (after.generation() <= highest) {
                 throw broken("%s claimed slot %d at generation %d, but %d had been issued"

@@ -6,7 +6,7 @@ import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
-/** Hears of each write that the bucket applied, decoded, before the {@link Ledger} takes it in. */
+/** Hears of each write that the bucket applied, decoded, before the {@link BucketHistory} takes it in. */
 public interface History {
     /** With no {@code after}, the beat was deleted. */
     default void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {}

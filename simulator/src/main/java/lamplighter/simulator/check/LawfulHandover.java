@@ -4,7 +4,7 @@ import java.util.Objects;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 
 /**
@@ -12,13 +12,13 @@ import lamplighter.simulator.store.Uplink;
  * has released it or left the roster, and only by the new owner's own write.
  */
 final class LawfulHandover extends Checker {
-    LawfulHandover(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    LawfulHandover(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        if (ledger.isDamaged()) {
+        if (history.isDamaged()) {
             return;
         }
         Owner from = before.owner();
@@ -44,12 +44,12 @@ final class LawfulHandover extends Checker {
     }
 
     private boolean isFrom(Uplink writer, Owner owner) {
-        Life life = ledger.life(owner.incarnation());
+        IncarnationHistory life = history.life(owner.incarnation());
         return life != null && life.agent().machine().uplink() == writer;
     }
 
     private boolean isMember(Owner owner) {
-        Member member = ledger.roster().member(owner.number());
+        Member member = history.roster().member(owner.number());
         return member != null && member.incarnation().equals(owner.incarnation());
     }
 }

@@ -8,7 +8,7 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 
 /**
@@ -19,9 +19,9 @@ final class OneServer extends Checker {
     /** The last tenure that an agent lost in each slot. Arrays, since a lone survivor's every step looks at every slot. */
     private static final class Losses {
         long[] generations = new long[0];
-        Life[] lives = new Life[0];
+        IncarnationHistory[] lives = new IncarnationHistory[0];
 
-        void add(Binding binding, Life life) {
+        void add(Binding binding, IncarnationHistory life) {
             if (binding.slot() >= lives.length) {
                 generations = Arrays.copyOf(generations, 2 * binding.slot() + 1);
                 lives = Arrays.copyOf(lives, generations.length);
@@ -33,13 +33,13 @@ final class OneServer extends Checker {
 
     private final Map<Agent, Losses> losses = new HashMap<>();
 
-    OneServer(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    OneServer(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        Life life = ledger.ownerIn(before);
+        IncarnationHistory life = history.ownerIn(before);
         if (life != null && (after.owner() == null || after.generation() != before.generation())) {
             losses.computeIfAbsent(life.agent(), _ -> new Losses()).add(before, life);
             check(life.agent());
@@ -55,7 +55,7 @@ final class OneServer extends Checker {
 
     private void check(Agent agent) {
         Losses past = losses.get(agent);
-        if (past != null && !ledger.isDamaged()) {
+        if (past != null && !history.isDamaged()) {
             forbid(agent.apps().running(), past, "still runs an app of");
             forbid(agent.wouldServe(), past, "would still admit requests for");
         }
@@ -63,10 +63,10 @@ final class OneServer extends Checker {
 
     @Override
     public void admitted(Agent agent, Decision.Forward route) {
-        Binding binding = ledger.binding(route.slot());
-        Life life = ledger.life(agent.apps().incarnation());
+        Binding binding = history.binding(route.slot());
+        IncarnationHistory life = history.life(agent.apps().incarnation());
         boolean bound =
-                binding != null && ledger.ownerIn(binding) == life && binding.generation() == route.generation();
+                binding != null && history.ownerIn(binding) == life && binding.generation() == route.generation();
         if (!bound && !isExcused(agent)) {
             throw broken("%s admitted a request for slot %d at generation %d, but the bucket has %s"
                     .formatted(life, route.slot(), route.generation(), binding));

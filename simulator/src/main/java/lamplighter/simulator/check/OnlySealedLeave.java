@@ -6,7 +6,7 @@ import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.Agent;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,8 @@ final class OnlySealedLeave extends Checker {
     /** Dropped by a damaged bucket, which may have no trace of them. One that never knew it was in may join anew. */
     private final Set<String> forgotten = new HashSet<>();
 
-    OnlySealedLeave(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    OnlySealedLeave(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
@@ -43,7 +43,7 @@ final class OnlySealedLeave extends Checker {
         for (Member member : after.members()) {
             if (member.admitted() > before.epoch()
                     && left.remove(member.incarnation())
-                    && !ledger.isDamaged()
+                    && !history.isDamaged()
                     && !forgotten.contains(member.incarnation())) {
                 throw broken("%s/%s is back in the roster".formatted(member.box(), member.incarnation()));
             }
@@ -53,26 +53,26 @@ final class OnlySealedLeave extends Checker {
     @Override
     public void stepped(Agent agent) {
         String incarnation = agent.apps().incarnation();
-        if (left.contains(incarnation) && !ledger.isDamaged()) {
-            checkStopped(ledger.life(incarnation));
+        if (left.contains(incarnation) && !history.isDamaged()) {
+            checkStopped(history.life(incarnation));
         }
     }
 
     private void leaves(Member member, boolean afresh) {
-        Life life = ledger.life(member.incarnation());
+        IncarnationHistory life = history.life(member.incarnation());
         left.add(member.incarnation());
-        if (ledger.isDamaged()) {
+        if (history.isDamaged()) {
             forgotten.add(member.incarnation());
         }
-        if (!ledger.isDamaged() && life != null && !life.isSealed() && !beatless.contains(member.incarnation())) {
+        if (!history.isDamaged() && life != null && !life.isSealed() && !beatless.contains(member.incarnation())) {
             throw broken(life + " left the roster unsealed");
         }
-        if (afresh || !ledger.isDamaged()) {
+        if (afresh || !history.isDamaged()) {
             checkStopped(life);
         }
     }
 
-    private void checkStopped(@Nullable Life life) {
+    private void checkStopped(@Nullable IncarnationHistory life) {
         if (life != null && life.agent().isServingAs(life.incarnation()) && !life.isDeceived()) {
             throw broken(life + " has left the roster, but would admit a request or is running an app");
         }

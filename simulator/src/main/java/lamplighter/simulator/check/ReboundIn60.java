@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.BoxMachine;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +26,15 @@ final class ReboundIn60 extends Checker {
     private final Map<String, Long> lastDrained = new HashMap<>();
 
     // By slot: its owner, and when it last changed hands.
-    private @Nullable Life[] owners = new Life[0];
+    private @Nullable IncarnationHistory[] owners = new IncarnationHistory[0];
     private long[] changedAt = new long[0];
 
     private final Consumer<Violation> missed;
 
-    ReboundIn60(Yard yard, Ledger ledger, Consumer<Violation> missed) {
-        super(yard, ledger);
+    ReboundIn60(SimulatedFleet fleet, BucketHistory history, Consumer<Violation> missed) {
+        super(fleet, history);
         this.missed = missed;
-        yard.world().timeline().every(SWEEP, this::sweep);
+        fleet.world().timeline().every(SWEEP, this::sweep);
     }
 
     @Override
@@ -50,7 +50,7 @@ final class ReboundIn60 extends Checker {
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        Life life = ledger.ownerIn(after);
+        IncarnationHistory life = history.ownerIn(after);
         if (after.slot() < owners.length && owners[after.slot()] != life) {
             owners[after.slot()] = life;
             changedAt[after.slot()] = now();
@@ -59,11 +59,11 @@ final class ReboundIn60 extends Checker {
 
     private void sweep() {
         long overdue = now() - DEADLINE;
-        if (ledger.soundSince() > overdue) {
+        if (history.soundSince() > overdue) {
             return;
         }
-        for (int slot = 0; slot < Math.min(owners.length, ledger.roster().slots()); slot++) {
-            Life owner = owners[slot];
+        for (int slot = 0; slot < Math.min(owners.length, history.roster().slots()); slot++) {
+            IncarnationHistory owner = owners[slot];
             if (changedAt[slot] <= overdue && (owner == null || owner.lastBeatAt() <= overdue)) {
                 demandRebinding(slot, overdue);
                 return;
@@ -72,10 +72,10 @@ final class ReboundIn60 extends Checker {
     }
 
     private void demandRebinding(int slot, long overdue) {
-        Life owner = owners[slot];
-        for (BoxMachine box : yard.boxes()) {
+        IncarnationHistory owner = owners[slot];
+        for (BoxMachine box : fleet.boxes()) {
             if (Math.max(box.inTouchSince(), box.willingSince()) <= overdue
-                    && !ledger.roster().drained().contains(box.name())
+                    && !history.roster().drained().contains(box.name())
                     && lastDrained.getOrDefault(box.name(), 0L) <= overdue) {
                 long since = Math.max(changedAt[slot], owner == null ? 0 : owner.lastBeatAt());
                 missed.accept(

@@ -7,24 +7,24 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.EdgeMachine;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 
 /** Once the faults have healed, every hostname has an owner that would serve it, and is served through every edge. */
 public final class Recovers extends Checker {
     private static final Duration ROUND = Duration.ofSeconds(2);
 
-    public Recovers(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    public Recovers(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     /** Runs the fleet until each hostname has been found well. */
     public void within(Duration limit) {
         long end = now() + limit.toNanos();
-        if (!yard.runUntil(() -> ledger.soundSince() <= now(), limit)) {
+        if (!fleet.runUntil(() -> history.soundSince() <= now(), limit)) {
             throw broken("recover has not succeeded");
         }
         Map<Row, String> complaints = new LinkedHashMap<>();
-        ledger.catalog().liveRows().forEach(row -> complaints.put(row, "no answer has come"));
+        history.catalog().liveRows().forEach(row -> complaints.put(row, "no answer has come"));
         while (!complaints.isEmpty()) {
             if (now() >= end) {
                 var first = complaints.entrySet().iterator().next();
@@ -33,19 +33,19 @@ public final class Recovers extends Checker {
                                 complaints.size(),
                                 first.getKey().hostname(),
                                 first.getValue(),
-                                ledger.binding(first.getKey().slot())));
+                                history.binding(first.getKey().slot())));
             }
-            complaints.keySet().removeIf(row -> !row.equals(ledger.catalog().row(row.hostname())));
+            complaints.keySet().removeIf(row -> !row.equals(history.catalog().row(row.hostname())));
             for (Row row : complaints.keySet().toArray(Row[]::new)) {
                 probe(row, 0, complaints);
             }
-            yard.runFor(ROUND);
+            fleet.runFor(ROUND);
         }
     }
 
     private void probe(Row row, int edgeNumber, Map<Row, String> complaints) {
-        if (edgeNumber < yard.edges().size()) {
-            EdgeMachine edge = yard.edges().get(edgeNumber);
+        if (edgeNumber < fleet.edges().size()) {
+            EdgeMachine edge = fleet.edges().get(edgeNumber);
             edge.request(row.hostname(), false, answer -> {
                 if (answer instanceof Answer.Served) {
                     probe(row, edgeNumber + 1, complaints);
@@ -55,8 +55,8 @@ public final class Recovers extends Checker {
             });
             return;
         }
-        Binding binding = ledger.binding(row.slot());
-        Life owner = ledger.owner(row.slot());
+        Binding binding = history.binding(row.slot());
+        IncarnationHistory owner = history.owner(row.slot());
         if (binding != null && owner != null && owner.agent().wouldServe(row.slot(), binding.generation())) {
             complaints.remove(row);
         } else {

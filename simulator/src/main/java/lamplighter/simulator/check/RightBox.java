@@ -8,7 +8,7 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.EdgeMachine;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,8 @@ final class RightBox extends Checker {
 
     private final Map<Claim, String> claims = new HashMap<>();
 
-    RightBox(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    RightBox(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
@@ -35,10 +35,10 @@ final class RightBox extends Checker {
 
     @Override
     public void forwarded(EdgeMachine edge, Decision.Forward route) {
-        if (ledger.isDamaged()) {
+        if (history.isDamaged()) {
             return;
         }
-        Life life = ledger.life(route.owner().incarnation());
+        IncarnationHistory life = history.life(route.owner().incarnation());
         if (life == null || !life.incarnation().equals(claims.get(new Claim(route.slot(), route.generation())))) {
             throw broken("%s forwarded %s to %s, which never held slot %d at generation %d"
                     .formatted(edge, route.hostname(), life, route.slot(), route.generation()));
@@ -53,9 +53,9 @@ final class RightBox extends Checker {
 
     @Override
     public void admitted(Agent agent, Decision.Forward route) {
-        Row row = ledger.catalog().row(route.hostname());
+        Row row = history.catalog().row(route.hostname());
         String over = row == null || row.isLive() ? null : Hostname.wildcardOver(route.hostname());
-        Row wildcard = over == null ? null : ledger.catalog().row(over);
+        Row wildcard = over == null ? null : history.catalog().row(over);
         if (row != null && !leadsTo(row, route) && !leadsTo(wildcard, route) && !isExcused(agent)) {
             throw broken("%s gave a request for %s to %s, but the catalog has %s"
                     .formatted(agent.machine(), route.hostname(), route.app(), row));

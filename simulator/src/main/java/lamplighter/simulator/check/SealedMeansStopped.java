@@ -2,19 +2,19 @@ package lamplighter.simulator.check;
 
 import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.fleet.Agent;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /** A box stops before anyone may replace it (rule 7): from the seal on, it admits no request and runs no app. */
 final class SealedMeansStopped extends Checker {
-    SealedMeansStopped(Yard yard, Ledger ledger) {
-        super(yard, ledger);
+    SealedMeansStopped(SimulatedFleet fleet, BucketHistory history) {
+        super(fleet, history);
     }
 
     @Override
     public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
-        Life life = after != null && after.isSealed() ? ledger.life(after.incarnation()) : null;
+        IncarnationHistory life = after != null && after.isSealed() ? history.life(after.incarnation()) : null;
         if (life != null) {
             check(life);
         }
@@ -22,13 +22,13 @@ final class SealedMeansStopped extends Checker {
 
     @Override
     public void stepped(Agent agent) {
-        Life life = ledger.life(agent.apps().incarnation());
+        IncarnationHistory life = history.life(agent.apps().incarnation());
         if (life != null && life.isSealed()) {
             check(life);
         }
     }
 
-    private void check(Life life) {
+    private void check(IncarnationHistory life) {
         if (life.agent().isServingAs(life.incarnation()) && !isExcused(life.agent())) {
             throw broken(life + " is sealed, but would admit a request or is running an app");
         }

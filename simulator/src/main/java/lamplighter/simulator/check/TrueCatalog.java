@@ -12,7 +12,7 @@ import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Page;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as the bucket holds it at this instant. */
@@ -20,14 +20,14 @@ public final class TrueCatalog {
     /** @param count above every commit of the app that was deleted, and below any of a new one by that name */
     record Deletion(long version, long count) {}
 
-    private final Yard yard;
+    private final SimulatedFleet fleet;
     private final Map<String, Row> rows = new HashMap<>();
     private final Map<String, Deletion> deletions = new HashMap<>();
     private final Set<Row> deletedRows = new TreeSet<>(Row.BY_KEY);
     private long version;
 
-    TrueCatalog(Yard yard) {
-        this.yard = yard;
+    TrueCatalog(SimulatedFleet fleet) {
+        this.fleet = fleet;
     }
 
     /** The hostname's live row; or, if it has none, the tombstone of its last. */
@@ -68,13 +68,13 @@ public final class TrueCatalog {
     }
 
     private byte[] bodyOf(String key) {
-        return requireNonNull(yard.store().shelf().peek(key), () -> "the catalog lacks " + key)
+        return requireNonNull(fleet.store().table().peek(key), () -> "the catalog lacks " + key)
                 .body();
     }
 
     private void takeIn(Row row) {
         if (row.version() > version && becomesDeleted(row)) {
-            deletions.put(row.app(), new Deletion(row.version(), yard.nextCount()));
+            deletions.put(row.app(), new Deletion(row.version(), fleet.nextCount()));
         }
         Row known = rows.get(row.hostname());
         boolean sameApp = known != null && row.app().equals(known.app());

@@ -46,102 +46,107 @@ public enum BoxFault implements Fault {
             List.of("put beats/", "put apps/", "put roster", "put ", "delete ", "list ", "get roster", "get ");
 
     @Override
-    public void strike(Storm storm) {
-        var dice = storm.dice;
+    public void strike(FaultSchedule schedule) {
+        var random = schedule.random;
         switch (this) {
-            case POWER_OFF -> powerOff(storm, storm.box());
-            case POOL_LOSS -> storm.pool().forEach(box -> powerOff(storm, box));
+            case POWER_OFF -> powerOff(schedule, schedule.box());
+            case POOL_LOSS -> schedule.pool().forEach(box -> powerOff(schedule, box));
             case LONE_SURVIVOR ->
-                dice.someOf(storm.liveBoxes(), storm.yard.boxes().size()).stream()
+                random.someOf(schedule.liveBoxes(), schedule.fleet.boxes().size()).stream()
                         .skip(1)
                         .forEach(Machine::powerOff);
-            case AGENT_CRASH -> crash(storm, storm.box());
-            case CRASH_IN_MID_TASK -> storm.trap(storm.box(), box -> crash(storm, box));
-            case CRASH_LOOP -> crashLoop(storm, storm.box(), dice.between(2, 8));
-            case REDEPLOY -> redeploy(storm, storm.box());
+            case AGENT_CRASH -> crash(schedule, schedule.box());
+            case CRASH_IN_MID_TASK -> schedule.trap(schedule.box(), box -> crash(schedule, box));
+            case CRASH_LOOP -> crashLoop(schedule, schedule.box(), random.between(2, 8));
+            case REDEPLOY -> redeploy(schedule, schedule.box());
             case ROLLING_DEPLOY -> {
-                Duration gap = dice.seconds(0.01, 5);
-                List<BoxMachine> boxes = storm.liveBoxes();
-                boxes.forEach(box -> storm.during(gap.multipliedBy(boxes.indexOf(box)), () -> redeploy(storm, box)));
+                Duration gap = random.seconds(0.01, 5);
+                List<BoxMachine> boxes = schedule.liveBoxes();
+                boxes.forEach(
+                        box -> schedule.during(gap.multipliedBy(boxes.indexOf(box)), () -> redeploy(schedule, box)));
             }
-            case JOIN -> storm.named(storm.yard.addBox(storm.box().pool(), dice.oneOf(List.of(0.5, 1.0, 3.0))));
+            case JOIN ->
+                schedule.named(schedule.fleet.addBox(schedule.box().pool(), random.oneOf(List.of(0.5, 1.0, 3.0))));
             case TWIN -> {
-                BoxMachine original = storm.box();
-                BoxMachine twin = storm.yard.addTwin(original);
-                storm.later(storm.spell(5, 200), dice.nextBoolean() ? twin::kill : original::kill);
+                BoxMachine original = schedule.box();
+                BoxMachine twin = schedule.fleet.addTwin(original);
+                schedule.later(schedule.spell(5, 200), random.nextBoolean() ? twin::kill : original::kill);
             }
-            case PAUSE -> storm.box().pause(storm.spell(0.5, 90));
-            case PAUSE_AGENT -> storm.box().process().pause(storm.spell(0.5, 90));
+            case PAUSE -> schedule.box().pause(schedule.spell(0.5, 90));
+            case PAUSE_AGENT -> schedule.box().process().pause(schedule.spell(0.5, 90));
             case PAUSE_IN_MID_TASK ->
-                storm.trap(storm.box(), box -> box.process().pause(storm.spell(0.5, 90)));
-            case SUSPEND -> storm.box().suspend(storm.spell(0.5, 90));
+                schedule.trap(schedule.box(), box -> box.process().pause(schedule.spell(0.5, 90)));
+            case SUSPEND -> schedule.box().suspend(schedule.spell(0.5, 90));
             case DRIFT -> {
-                storm.yard.boxes().forEach(box -> drift(storm, box));
-                storm.yard.edges().forEach(edge -> drift(storm, edge));
+                schedule.fleet.boxes().forEach(box -> drift(schedule, box));
+                schedule.fleet.edges().forEach(edge -> drift(schedule, edge));
             }
-            case FAILING_HEALTH -> sicken(storm, storm.box());
-            case FLEET_FAILING_HEALTH -> storm.liveBoxes().forEach(box -> sicken(storm, box));
-            case CUT_BUCKET -> storm.box().uplink().cut(storm.spell(0.5, 120));
+            case FAILING_HEALTH -> sicken(schedule, schedule.box());
+            case FLEET_FAILING_HEALTH -> schedule.liveBoxes().forEach(box -> sicken(schedule, box));
+            case CUT_BUCKET -> schedule.box().uplink().cut(schedule.spell(0.5, 120));
             case CUT_POOL_FROM_BUCKET -> {
-                Duration spell = storm.spell(0.5, 120);
-                storm.pool().forEach(box -> box.uplink().cut(spell));
+                Duration spell = schedule.spell(0.5, 120);
+                schedule.pool().forEach(box -> box.uplink().cut(spell));
             }
             case CREDENTIALS_EXPIRE -> {
-                Duration spell = storm.spell(0.5, 120);
-                (dice.nextBoolean() ? List.of(storm.box()) : storm.pool())
+                Duration spell = schedule.spell(0.5, 120);
+                (random.nextBoolean() ? List.of(schedule.box()) : schedule.pool())
                         .forEach(box -> box.uplink().reject(spell));
             }
-            case SLOW_BUCKET -> storm.box().uplink().slow(storm.named(dice.seconds(0.1, 9)), storm.spell(2, 120));
+            case SLOW_BUCKET ->
+                schedule.box().uplink().slow(schedule.named(random.seconds(0.1, 9)), schedule.spell(2, 120));
             case LATE_REQUESTS ->
-                storm.box()
+                schedule.box()
                         .uplink()
-                        .delayRequests(storm.named(dice.oneOf(REQUESTS)), storm.spell(1, 100), storm.spell(1, 60));
+                        .delayRequests(
+                                schedule.named(random.oneOf(REQUESTS)), schedule.spell(1, 100), schedule.spell(1, 60));
             case LATE_REPLIES ->
-                storm.box()
+                schedule.box()
                         .uplink()
-                        .delayReplies(storm.named(dice.oneOf(REQUESTS)), storm.spell(1, 15), storm.spell(1, 60));
-            case CUT_EDGES -> storm.box().isolate(storm.spell(0.5, 120));
+                        .delayReplies(
+                                schedule.named(random.oneOf(REQUESTS)), schedule.spell(1, 15), schedule.spell(1, 60));
+            case CUT_EDGES -> schedule.box().isolate(schedule.spell(0.5, 120));
             case CUT_EVERYTHING -> {
-                BoxMachine box = storm.box();
-                box.isolate(storm.spell(2, 60));
-                box.uplink().cut(storm.spell(2, 60));
+                BoxMachine box = schedule.box();
+                box.isolate(schedule.spell(2, 60));
+                box.uplink().cut(schedule.spell(2, 60));
             }
-            case SLOW_LINKS -> storm.slowLinks(storm.box());
+            case SLOW_LINKS -> schedule.slowLinks(schedule.box());
         }
     }
 
-    private static void powerOff(Storm storm, BoxMachine box) {
+    private static void powerOff(FaultSchedule schedule, BoxMachine box) {
         box.powerOff();
-        if (storm.dice.nextBoolean()) {
-            storm.later(storm.dice.seconds(1, 120), box::start);
+        if (schedule.random.nextBoolean()) {
+            schedule.later(schedule.random.seconds(1, 120), box::start);
         }
     }
 
-    private static void crash(Storm storm, Machine box) {
+    private static void crash(FaultSchedule schedule, Machine box) {
         box.kill();
-        if (storm.dice.chance(0.8)) {
-            storm.later(storm.dice.seconds(0.1, 30), box::start);
+        if (schedule.random.chance(0.8)) {
+            schedule.later(schedule.random.seconds(0.1, 30), box::start);
         }
     }
 
-    private static void crashLoop(Storm storm, BoxMachine box, int times) {
+    private static void crashLoop(FaultSchedule schedule, BoxMachine box, int times) {
         box.kill();
-        storm.later(storm.dice.seconds(0.1, 3), box::start);
+        schedule.later(schedule.random.seconds(0.1, 3), box::start);
         if (times > 1) {
-            storm.during(storm.dice.seconds(3, 15), () -> crashLoop(storm, box, times - 1));
+            schedule.during(schedule.random.seconds(3, 15), () -> crashLoop(schedule, box, times - 1));
         }
     }
 
-    private static void redeploy(Storm storm, BoxMachine box) {
-        box.terminate(() -> storm.later(storm.dice.seconds(0.1, 15), box::start));
+    private static void redeploy(FaultSchedule schedule, BoxMachine box) {
+        box.terminate(() -> schedule.later(schedule.random.seconds(0.1, 15), box::start));
     }
 
-    private static void sicken(Storm storm, BoxMachine box) {
+    private static void sicken(FaultSchedule schedule, BoxMachine box) {
         box.setHealthy(false);
-        storm.later(storm.spell(2, 120), () -> box.setHealthy(true));
+        schedule.later(schedule.spell(2, 120), () -> box.setHealthy(true));
     }
 
-    private static void drift(Storm storm, Machine machine) {
-        machine.clock().drift(MachineClock.MAX_DRIFT * Math.clamp(storm.dice.nextDouble(-3, 3), -1, 1));
+    private static void drift(FaultSchedule schedule, Machine machine) {
+        machine.clock().drift(MachineClock.MAX_DRIFT * Math.clamp(schedule.random.nextDouble(-3, 3), -1, 1));
     }
 }

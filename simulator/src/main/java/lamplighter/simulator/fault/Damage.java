@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import lamplighter.protocol.operator.Assignment;
-import lamplighter.simulator.fleet.Yard;
-import lamplighter.simulator.store.Shelf;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoredObject;
 
 /** The store loses data, and some time later an operator runs {@code recover}. */
@@ -27,58 +27,58 @@ public enum Damage implements Fault {
             List.of("apps/", "apps/", "beats/", "roster", "rosters/", "catalog/head", "catalog/pages/", "cluster");
 
     @Override
-    public void strike(Storm storm) {
-        Shelf shelf = storm.yard.store().shelf();
+    public void strike(FaultSchedule schedule) {
+        ObjectTable table = schedule.fleet.store().table();
         switch (this) {
             case OLD_DISK -> {
-                Map<String, StoredObject> backup = shelf.backup();
-                storm.later(storm.spell(0.5, 100), () -> restore(storm, backup));
+                Map<String, StoredObject> backup = table.backup();
+                schedule.later(schedule.spell(0.5, 100), () -> restore(schedule, backup));
             }
-            case EMPTY_DISK -> restore(storm, Map.of());
+            case EMPTY_DISK -> restore(schedule, Map.of());
             case EMPTY_DISK_WHILE_SUSPENDED -> {
-                Duration sleep = storm.spell(50, 120);
-                storm.box().suspend(sleep);
-                restore(storm, Map.of());
-                storm.later(sleep.plus(storm.dice.seconds(0, 10)), () -> importAgain(storm.yard));
+                Duration sleep = schedule.spell(50, 120);
+                schedule.box().suspend(sleep);
+                restore(schedule, Map.of());
+                schedule.later(sleep.plus(schedule.random.seconds(0, 10)), () -> importAgain(schedule.fleet));
             }
-            case OBJECT_LOST -> harmOne(storm, shelf::lose);
+            case OBJECT_LOST -> harmOne(schedule, table::lose);
             case OBJECT_CORRUPT ->
-                harmOne(storm, key -> {
-                    byte[] body = requireNonNull(shelf.peek(key)).body();
-                    shelf.corrupt(key, Arrays.copyOf(body, body.length / 2));
+                harmOne(schedule, key -> {
+                    byte[] body = requireNonNull(table.peek(key)).body();
+                    table.corrupt(key, Arrays.copyOf(body, body.length / 2));
                 });
         }
     }
 
-    private static void restore(Storm storm, Map<String, StoredObject> backup) {
-        storm.note(() -> "the store restarts with " + backup.size() + " objects of old");
-        storm.yard.store().goAway(storm.spell(0.05, 20), false);
-        storm.yard.store().shelf().restore(backup);
-        recoverLater(storm);
+    private static void restore(FaultSchedule schedule, Map<String, StoredObject> backup) {
+        schedule.note(() -> "the store restarts with " + backup.size() + " objects of old");
+        schedule.fleet.store().goAway(schedule.spell(0.05, 20), false);
+        schedule.fleet.store().table().restore(backup);
+        recoverLater(schedule);
     }
 
-    private static void importAgain(Yard yard) {
-        yard.operator()
+    private static void importAgain(SimulatedFleet fleet) {
+        fleet.operator()
                 .add(
-                        IntStream.range(0, yard.blueprint().hostnames())
-                                .mapToObj(number -> new Assignment(Yard.hostname(number), null))
+                        IntStream.range(0, fleet.spec().hostnames())
+                                .mapToObj(number -> new Assignment(SimulatedFleet.hostname(number), null))
                                 .toList(),
                         false);
     }
 
-    private static void harmOne(Storm storm, Consumer<String> harm) {
-        List<String> keys = storm.yard.store().shelf().keysUnder(storm.dice.oneOf(PREFIXES));
+    private static void harmOne(FaultSchedule schedule, Consumer<String> harm) {
+        List<String> keys = schedule.fleet.store().table().keysUnder(schedule.random.oneOf(PREFIXES));
         if (!keys.isEmpty()) {
-            harm.accept(storm.named(storm.dice.oneOf(keys)));
-            recoverLater(storm);
+            harm.accept(schedule.named(schedule.random.oneOf(keys)));
+            recoverLater(schedule);
         }
     }
 
-    private static void recoverLater(Storm storm) {
-        var operator = storm.yard.operator();
+    private static void recoverLater(FaultSchedule schedule) {
+        var operator = schedule.fleet.operator();
         operator.noteDamage();
         // A bucket that has forgotten what it issued has only its clock to go by, so recover assumes a sound one.
-        storm.yard.store().shelf().mendClock();
-        storm.later(storm.spell(2, 90), () -> operator.recover(command -> OperatorAct.meddle(storm, command)));
+        schedule.fleet.store().table().mendClock();
+        schedule.later(schedule.spell(2, 90), () -> operator.recover(command -> OperatorAct.meddle(schedule, command)));
     }
 }

@@ -17,29 +17,29 @@ public enum EdgeFault implements Fault {
     EDGE_SLOW_LINKS;
 
     @Override
-    public void strike(Storm storm) {
-        if (storm.yard.edges().isEmpty()) {
+    public void strike(FaultSchedule schedule) {
+        if (schedule.fleet.edges().isEmpty()) {
             return;
         }
-        EdgeMachine edge = storm.named(storm.dice.oneOf(storm.yard.edges()));
+        EdgeMachine edge = schedule.named(schedule.random.oneOf(schedule.fleet.edges()));
         switch (this) {
             case EDGE_RESTART -> {
                 edge.kill();
-                storm.later(storm.spell(0.1, 30), edge::start);
+                schedule.later(schedule.spell(0.1, 30), edge::start);
             }
-            case EDGE_POWER_OFF -> powerOff(storm, edge);
-            case ALL_EDGES_DIE -> storm.yard.edges().forEach(each -> powerOff(storm, each));
-            case EDGE_PAUSE -> edge.pause(storm.spell(0.5, 60));
-            case EDGE_PAUSE_IN_MID_TASK -> storm.trap(edge, caught -> caught.pause(storm.spell(0.5, 60)));
-            case EDGE_SUSPEND -> edge.suspend(storm.spell(0.5, 60));
-            case EDGE_CUT_BUCKET -> edge.uplink().cut(storm.spell(1, 120));
-            case EDGE_CUT_BOXES -> edge.isolate(storm.spell(0.5, 120));
-            case EDGE_SLOW_LINKS -> storm.slowLinks(edge);
+            case EDGE_POWER_OFF -> powerOff(schedule, edge);
+            case ALL_EDGES_DIE -> schedule.fleet.edges().forEach(each -> powerOff(schedule, each));
+            case EDGE_PAUSE -> edge.pause(schedule.spell(0.5, 60));
+            case EDGE_PAUSE_IN_MID_TASK -> schedule.trap(edge, caught -> caught.pause(schedule.spell(0.5, 60)));
+            case EDGE_SUSPEND -> edge.suspend(schedule.spell(0.5, 60));
+            case EDGE_CUT_BUCKET -> edge.uplink().cut(schedule.spell(1, 120));
+            case EDGE_CUT_BOXES -> edge.isolate(schedule.spell(0.5, 120));
+            case EDGE_SLOW_LINKS -> schedule.slowLinks(edge);
         }
     }
 
-    private static void powerOff(Storm storm, Machine edge) {
+    private static void powerOff(FaultSchedule schedule, Machine edge) {
         edge.powerOff();
-        storm.later(storm.spell(5, 300), edge::start);
+        schedule.later(schedule.spell(5, 300), edge::start);
     }
 }

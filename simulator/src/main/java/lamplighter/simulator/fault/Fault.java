@@ -4,16 +4,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** One kind of trouble. It picks its own victim, length and strength. */
-public sealed interface Fault permits BoxFault, EdgeFault, StoreFault, OperatorAct, Damage, Plot {
+public sealed interface Fault permits BoxFault, EdgeFault, StoreFault, OperatorAct, Damage, CombinedFault {
     List<Fault> ALL = Stream.<Fault[]>of(
                     BoxFault.values(),
                     EdgeFault.values(),
                     StoreFault.values(),
                     OperatorAct.values(),
                     Damage.values(),
-                    Plot.values())
+                    CombinedFault.values())
             .flatMap(Stream::of)
             .toList();
 
-    void strike(Storm storm);
+    void strike(FaultSchedule schedule);
 }

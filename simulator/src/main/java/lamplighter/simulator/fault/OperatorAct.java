@@ -9,7 +9,7 @@ import lamplighter.protocol.operator.Assignment;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Operator;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import org.jspecify.annotations.Nullable;
 
 /** What operators do meanwhile. They fight over the same few hostnames, and some of their commands stall or die. */
@@ -36,79 +36,83 @@ public enum OperatorAct implements Fault {
     private static final int CONTESTED = 4;
 
     @Override
-    public void strike(Storm storm) {
-        Operator operator = storm.yard.operator();
-        var dice = storm.dice;
+    public void strike(FaultSchedule schedule) {
+        Operator operator = schedule.fleet.operator();
+        var random = schedule.random;
         switch (this) {
             case DRAIN, EVICT -> {
-                String box = storm.box().name();
-                meddle(storm, this == DRAIN ? operator.drain(box) : operator.evict(box));
-                storm.later(storm.spell(5, 200), () -> operator.undrain(box));
+                String box = schedule.box().name();
+                meddle(schedule, this == DRAIN ? operator.drain(box) : operator.evict(box));
+                schedule.later(schedule.spell(5, 200), () -> operator.undrain(box));
             }
             case SET_LEASE -> {
-                long millis = dice.oneOf(List.of(0, 2, 4, 8, 12, 20)) * 1000L;
-                meddle(storm, operator.set("lease=" + millis + "ms", old -> old.withLeaseMillis(millis)));
+                long millis = random.oneOf(List.of(0, 2, 4, 8, 12, 20)) * 1000L;
+                meddle(schedule, operator.set("lease=" + millis + "ms", old -> old.withLeaseMillis(millis)));
             }
-            case SET_WITNESS -> meddle(storm, operator.set("witness", old -> old.withWitness(!old.witness())));
-            case SET_REBALANCE -> meddle(storm, operator.set("rebalance", old -> old.withRebalance(!old.rebalance())));
+            case SET_WITNESS -> meddle(schedule, operator.set("witness", old -> old.withWitness(!old.witness())));
+            case SET_REBALANCE ->
+                meddle(schedule, operator.set("rebalance", old -> old.withRebalance(!old.rebalance())));
             case ADD_HOSTNAMES -> {
-                int first = storm.yard.blueprint().hostnames() + dice.nextInt(20);
-                List<Assignment> more = IntStream.range(first, first + dice.between(1, 20))
-                        .mapToObj(number -> new Assignment(Yard.hostname(number), null))
+                int first = schedule.fleet.spec().hostnames() + random.nextInt(20);
+                List<Assignment> more = IntStream.range(first, first + random.between(1, 20))
+                        .mapToObj(number -> new Assignment(SimulatedFleet.hostname(number), null))
                         .toList();
-                meddle(storm, operator.add(more, false));
+                meddle(schedule, operator.add(more, false));
             }
             case REMOVE_HOSTNAME -> {
-                String hostname = contested(storm);
-                meddle(storm, operator.remove(List.of(hostname)));
-                storm.during(dice.seconds(0.1, 60), () -> assign(storm, hostname, hostname));
+                String hostname = contested(schedule);
+                meddle(schedule, operator.remove(List.of(hostname)));
+                schedule.during(random.seconds(0.1, 60), () -> assign(schedule, hostname, hostname));
             }
-            case REMAP -> assign(storm, contested(storm), contested(storm));
+            case REMAP -> assign(schedule, contested(schedule), contested(schedule));
             case DELETE_APP -> {
-                String app = contested(storm);
-                meddle(storm, operator.deleteApp(app));
-                storm.during(dice.seconds(0.1, 60), () -> assign(storm, app, dice.nextBoolean() ? app : null));
+                String app = contested(schedule);
+                meddle(schedule, operator.deleteApp(app));
+                schedule.during(
+                        random.seconds(0.1, 60), () -> assign(schedule, app, random.nextBoolean() ? app : null));
             }
             case COLLECT -> {
-                String hostname = contested(storm);
+                String hostname = contested(schedule);
                 Command removal =
-                        dice.nextBoolean() ? operator.deleteApp(hostname) : operator.remove(List.of(hostname));
-                removal.then(_ -> storm.during(dice.seconds(0.1, 5), () -> meddle(storm, operator.collect())));
-                storm.during(
-                        dice.seconds(3, 60),
+                        random.nextBoolean() ? operator.deleteApp(hostname) : operator.remove(List.of(hostname));
+                removal.then(_ -> schedule.during(random.seconds(0.1, 5), () -> meddle(schedule, operator.collect())));
+                schedule.during(
+                        random.seconds(3, 60),
                         () -> assign(
-                                storm, hostname, dice.nextBoolean() ? contested(storm) : "new-" + dice.nextInt(1000)));
+                                schedule,
+                                hostname,
+                                random.nextBoolean() ? contested(schedule) : "new-" + random.nextInt(1000)));
             }
             case WILDCARD -> {
-                String hostname = contested(storm);
+                String hostname = contested(schedule);
                 String wildcard = requireNonNull(Hostname.wildcardOver(hostname));
-                storm.during(
-                        dice.seconds(0.1, 10),
-                        () -> assign(storm, wildcard, dice.nextBoolean() ? contested(storm) : "wild"));
-                storm.during(dice.seconds(0.1, 20), () -> meddle(storm, operator.remove(List.of(hostname))));
-                storm.during(dice.seconds(10, 60), () -> assign(storm, hostname, contested(storm)));
-                if (dice.nextBoolean()) {
-                    storm.during(dice.seconds(5, 60), () -> meddle(storm, operator.remove(List.of(wildcard))));
+                schedule.during(
+                        random.seconds(0.1, 10),
+                        () -> assign(schedule, wildcard, random.nextBoolean() ? contested(schedule) : "wild"));
+                schedule.during(random.seconds(0.1, 20), () -> meddle(schedule, operator.remove(List.of(hostname))));
+                schedule.during(random.seconds(10, 60), () -> assign(schedule, hostname, contested(schedule)));
+                if (random.nextBoolean()) {
+                    schedule.during(random.seconds(5, 60), () -> meddle(schedule, operator.remove(List.of(wildcard))));
                 }
             }
-            case NEEDLESS_RECOVER -> operator.recover(command -> meddle(storm, command));
+            case NEEDLESS_RECOVER -> operator.recover(command -> meddle(schedule, command));
         }
     }
 
-    static void meddle(Storm storm, Command command) {
-        switch (storm.dice.nextInt(6)) {
-            case 0 -> storm.trap(command, Machine::kill);
-            case 1 -> storm.trap(command, caught -> caught.pause(storm.spell(0.5, 60)));
-            case 2 -> command.uplink().delayRequests("put ", storm.spell(0.5, 60), storm.spell(0.1, 5));
+    static void meddle(FaultSchedule schedule, Command command) {
+        switch (schedule.random.nextInt(6)) {
+            case 0 -> schedule.trap(command, Machine::kill);
+            case 1 -> schedule.trap(command, caught -> caught.pause(schedule.spell(0.5, 60)));
+            case 2 -> command.uplink().delayRequests("put ", schedule.spell(0.5, 60), schedule.spell(0.1, 5));
             default -> {}
         }
     }
 
-    private static void assign(Storm storm, String hostname, @Nullable String app) {
-        meddle(storm, storm.yard.operator().add(List.of(new Assignment(hostname, app)), true));
+    private static void assign(FaultSchedule schedule, String hostname, @Nullable String app) {
+        meddle(schedule, schedule.fleet.operator().add(List.of(new Assignment(hostname, app)), true));
     }
 
-    private static String contested(Storm storm) {
-        return Yard.hostname(storm.dice.nextInt(CONTESTED));
+    private static String contested(FaultSchedule schedule) {
+        return SimulatedFleet.hostname(schedule.random.nextInt(CONTESTED));
     }
 }

@@ -2,7 +2,7 @@ package lamplighter.simulator.fault;
 
 import java.time.Duration;
 import java.util.List;
-import lamplighter.simulator.store.Mishap;
+import lamplighter.simulator.store.RequestFault;
 import lamplighter.simulator.store.VirtualStore;
 
 /** What befalls the store, short of losing data. */
@@ -16,41 +16,43 @@ public enum StoreFault implements Fault {
     CHOKE,
     /** Up to ten minutes, either way. */
     CLOCK_STEP,
-    /** One {@link Mishap} befalls up to half of all requests. */
+    /** One {@link RequestFault} befalls up to half of all requests. */
     MISHAPS;
 
     @Override
-    public void strike(Storm storm) {
-        VirtualStore store = storm.yard.store();
-        var dice = storm.dice;
+    public void strike(FaultSchedule schedule) {
+        VirtualStore store = schedule.fleet.store();
+        var random = schedule.random;
         switch (this) {
-            case OUTAGE -> store.goAway(storm.spell(0.5, 120), dice.nextBoolean());
-            case FLAPPING -> flap(storm, dice.between(2, 10));
+            case OUTAGE -> store.goAway(schedule.spell(0.5, 120), random.nextBoolean());
+            case FLAPPING -> flap(schedule, random.between(2, 10));
             case BROWN_OUT -> {
-                Duration spell = storm.spell(5, 150);
+                Duration spell = schedule.spell(5, 150);
                 store.slow(Duration.ofMillis(500), spell);
-                store.throttle(storm.yard.blueprint().maxRps() / 3, spell);
+                store.throttle(schedule.fleet.spec().maxRps() / 3, spell);
             }
             case CHOKE ->
                 store.throttle(
-                        storm.named(dice.between(1, 2 * storm.yard.boxes().size())), storm.spell(2, 90));
+                        schedule.named(
+                                random.between(1, 2 * schedule.fleet.boxes().size())),
+                        schedule.spell(2, 90));
             case CLOCK_STEP -> {
-                boolean forward = dice.nextBoolean() || storm.ledger.isDamaged(); // See Damage.
-                store.shelf().stepClock(storm.named(dice.seconds(1, 600).multipliedBy(forward ? 1 : -1)));
+                boolean forward = random.nextBoolean() || schedule.history.isDamaged(); // See Damage.
+                store.table().stepClock(schedule.named(random.seconds(1, 600).multipliedBy(forward ? 1 : -1)));
             }
             case MISHAPS ->
                 store.suffer(
-                        storm.named(dice.oneOf(List.of(Mishap.values()))),
-                        storm.named(dice.oneOf(List.of(0.03, 0.08, 0.25, 0.5))),
-                        storm.spell(10, 200));
+                        schedule.named(random.oneOf(List.of(RequestFault.values()))),
+                        schedule.named(random.oneOf(List.of(0.03, 0.08, 0.25, 0.5))),
+                        schedule.spell(10, 200));
         }
     }
 
-    private static void flap(Storm storm, int times) {
-        Duration away = storm.spell(0.5, 15);
-        storm.yard.store().goAway(away, storm.dice.nextBoolean());
+    private static void flap(FaultSchedule schedule, int times) {
+        Duration away = schedule.spell(0.5, 15);
+        schedule.fleet.store().goAway(away, schedule.random.nextBoolean());
         if (times > 1) {
-            storm.during(away.plus(storm.dice.seconds(0.2, 6)), () -> flap(storm, times - 1));
+            schedule.during(away.plus(schedule.random.seconds(0.2, 6)), () -> flap(schedule, times - 1));
         }
     }
 }

@@ -29,7 +29,7 @@ public final class Agent {
         this.apps = new ModelApps(this, machine);
         this.box = new Box(machine.contextOf(process), profile, apps);
         process.afterEachTask(() -> {
-            machine.yard.observer().stepped(this);
+            machine.fleet.observer().stepped(this);
             onlyRead = false;
         });
         process.execute(box::start);

@@ -15,8 +15,8 @@ public final class BoxMachine extends Machine {
     private boolean healthy = true;
     private long willingSince;
 
-    BoxMachine(Yard yard, String name, String pool, String address, double weight) {
-        super(yard, name, pool);
+    BoxMachine(SimulatedFleet fleet, String name, String pool, String address, double weight) {
+        super(fleet, name, pool);
         this.address = address;
         this.weight = weight;
         this.agent = newAgent();
@@ -76,7 +76,7 @@ public final class BoxMachine extends Machine {
     }
 
     private boolean hasLiveTwin() {
-        return yard.boxes().stream()
+        return fleet.boxes().stream()
                 .anyMatch(other -> other != this
                         && other.name().equals(name())
                         && other.process().isAlive());
@@ -84,7 +84,7 @@ public final class BoxMachine extends Machine {
 
     private Agent newAgent() {
         var started = new Agent(this, new Profile(name(), pool(), address, address + "#" + ++runs, weight, "sim"));
-        yard.enrol(started);
+        fleet.enrol(started);
         return started;
     }
 }

@@ -21,8 +21,8 @@ public final class Command extends Machine {
     private final VirtualProcess process;
     private final CompletableFuture<Exit> exit = new CompletableFuture<>();
 
-    Command(Yard yard, String name, String line, Function<Context, CompletableFuture<?>> action) {
-        super(yard, name, "");
+    Command(SimulatedFleet fleet, String name, String line, Function<Context, CompletableFuture<?>> action) {
+        super(fleet, name, "");
         this.process = spawn(name);
         world.trace(name, () -> "runs: lamplighter " + line);
         process.execute(() -> {

@@ -47,7 +47,7 @@ final class Connection {
             @Override
             public void send(ToBox message) {
                 if (message instanceof ToBox.Withdrawal withdrawal) {
-                    agent.machine().yard.observer().withdrew(withdrawal);
+                    agent.machine().fleet.observer().withdrew(withdrawal);
                 }
                 if (established) {
                     edgeEnd.send(boxEnd, message);

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.link.EdgeProfile;
-import lamplighter.protocol.operator.Caretaker;
+import lamplighter.protocol.operator.CatalogMaintenance;
 import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.routing.Links;
@@ -18,15 +18,15 @@ import lamplighter.simulator.kernel.VirtualProcess;
 
 /** An edge: the shipped {@link Router}, and a model of the proxy around it. */
 public final class EdgeMachine extends Machine {
-    private final Set<Passage> passages = new LinkedHashSet<>();
-    private final Map<String, Set<Passage>> forwarded = new HashMap<>();
+    private final Set<SimulatedRequest> passages = new LinkedHashSet<>();
+    private final Map<String, Set<SimulatedRequest>> forwarded = new HashMap<>();
     private final List<Runnable> sockets = new ArrayList<>();
     private VirtualProcess process;
     private Router router;
     private int runs;
 
-    EdgeMachine(Yard yard, String name, String pool) {
-        super(yard, name, pool);
+    EdgeMachine(SimulatedFleet fleet, String name, String pool) {
+        super(fleet, name, pool);
         this.process = spawn(name);
         this.router = newRouter();
     }
@@ -39,7 +39,7 @@ public final class EdgeMachine extends Machine {
     /** A client's request. The answer may take until the edge abandons a silent box. */
     public void request(String hostname, boolean write, Consumer<Answer> client) {
         if (process.isAlive()) {
-            var passage = new Passage(this, hostname, write, client);
+            var passage = new SimulatedRequest(this, hostname, write, client);
             passages.add(passage);
             process.execute(passage::route);
         } else {
@@ -58,11 +58,11 @@ public final class EdgeMachine extends Machine {
     }
 
     /** The requests that are with this box now. */
-    Set<Passage> forwardedTo(Member member) {
+    Set<SimulatedRequest> forwardedTo(Member member) {
         return forwarded.computeIfAbsent(member.incarnation(), _ -> new LinkedHashSet<>());
     }
 
-    void forget(Passage passage) {
+    void forget(SimulatedRequest passage) {
         passages.remove(passage);
     }
 
@@ -86,12 +86,12 @@ public final class EdgeMachine extends Machine {
     private Router newRouter() {
         var profile = new EdgeProfile(name(), pool(), name() + "#" + ++runs);
         Links links = (member, listener) -> new Connection(
-                        this, profile.key(), yard.agentWithKey(member.profile().key()), listener)
+                        this, profile.key(), fleet.agentWithKey(member.profile().key()), listener)
                 .edgeSide();
         Context context = contextOf(process);
         var started = new Router(context, profile, links, this::closeConnectionsTo);
         process.execute(started::start);
-        process.execute(new Caretaker(context, started.catalog(), new HostChanges(context))::start);
+        process.execute(new CatalogMaintenance(context, started.catalog(), new HostChanges(context))::start);
         return started;
     }
 

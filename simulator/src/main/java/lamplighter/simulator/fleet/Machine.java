@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.bucket.Climate;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.simulator.kernel.MachineClock;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
@@ -13,7 +13,7 @@ import lamplighter.simulator.store.Uplink;
 
 /** A computer: its clock, its paths to the bucket and to other machines, and the faults that strike all it runs. */
 public abstract class Machine {
-    final Yard yard;
+    final SimulatedFleet fleet;
     final World world;
     private final String name;
     private final String pool;
@@ -27,13 +27,13 @@ public abstract class Machine {
     private long outwardDelay;
     private long inwardDelay;
 
-    Machine(Yard yard, String name, String pool) {
-        this.yard = yard;
-        this.world = yard.world();
+    Machine(SimulatedFleet fleet, String name, String pool) {
+        this.fleet = fleet;
+        this.world = fleet.world();
         this.name = name;
         this.pool = pool;
         this.clock = new MachineClock(world.timeline(), world.forkDice());
-        this.uplink = new Uplink(world, name, yard.blueprint().roundTripToBucket(pool));
+        this.uplink = new Uplink(world, name, fleet.spec().roundTripToBucket(pool));
     }
 
     /** The process that runs the protocol, or the last one that did. */
@@ -126,7 +126,7 @@ public abstract class Machine {
         return process().isRunning()
                 ? Math.max(
                         process().runningSince(),
-                        Math.max(uplink.openSince(), yard.store().backSince()))
+                        Math.max(uplink.openSince(), fleet.store().backSince()))
                 : Long.MAX_VALUE / 2;
     }
 
@@ -148,11 +148,11 @@ public abstract class Machine {
     Context contextOf(VirtualProcess process) {
         return new Context(
                 process,
-                yard.store().connect(process, uplink),
+                fleet.store().connect(process, uplink),
                 world.forkDice(),
                 (event, message) -> report(process, event, message),
-                new Climate(),
-                yard.decoder());
+                new BucketHealth(),
+                fleet.decoder());
     }
 
     private void report(VirtualProcess process, Event event, String message) {

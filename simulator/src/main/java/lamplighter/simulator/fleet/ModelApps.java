@@ -11,7 +11,7 @@ import lamplighter.protocol.membership.Lease;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
-import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ public final class ModelApps implements Apps {
     private final Agent agent;
     private final BoxMachine machine;
     private final Timeline timeline;
-    private final Dice dice;
+    private final SeededRandom random;
     private final Map<Tenure, Awake> awake = new LinkedHashMap<>();
     private @Nullable String incarnation;
     private LocalTick frozenFrom = LocalTick.LONG_AGO;
@@ -45,7 +45,7 @@ public final class ModelApps implements Apps {
         this.agent = agent;
         this.machine = machine;
         this.timeline = machine.world.timeline();
-        this.dice = machine.world.forkDice();
+        this.random = machine.world.forkDice();
     }
 
     /** Zero before the first commit. */
@@ -89,7 +89,7 @@ public final class ModelApps implements Apps {
             return;
         }
         apps.whenIdle.add(() -> {
-            if (areReal() && dice.nextBoolean() && !apps.lastUsed.isEmpty()) {
+            if (areReal() && random.nextBoolean() && !apps.lastUsed.isEmpty()) {
                 commit(tenure, apps.lastUsed.keySet().iterator().next(), _ -> kill(tenure, done));
             } else {
                 kill(tenure, done);
@@ -122,7 +122,7 @@ public final class ModelApps implements Apps {
     void serve(Tenure tenure, String app, boolean write, Consumer<Boolean> answer) {
         Awake apps = awake.computeIfAbsent(tenure, _ -> new Awake());
         if (apps.lastUsed.put(app, timeline.now()) == null) {
-            machine.yard.observer().woke(agent, tenure, app, countIn(tenure.state(app)));
+            machine.fleet.observer().woke(agent, tenure, app, countIn(tenure.state(app)));
             live(tenure, apps, app);
         }
         apps.requests++;
@@ -140,7 +140,7 @@ public final class ModelApps implements Apps {
                     finish.accept(true);
                 };
         if (areReal()) {
-            agent.process().after(dice.seconds(0.001, 0.5), work);
+            agent.process().after(random.seconds(0.001, 0.5), work);
         } else {
             work.run();
         }
@@ -157,7 +157,7 @@ public final class ModelApps implements Apps {
     }
 
     private void live(Tenure tenure, Awake apps, String app) {
-        timeline.after(dice.seconds(areReal() ? 2 : 10, 20), () -> {
+        timeline.after(random.seconds(areReal() ? 2 : 10, 20), () -> {
             if (awake.get(tenure) != apps) {
                 return;
             }
@@ -168,7 +168,7 @@ public final class ModelApps implements Apps {
                 }
                 return;
             }
-            if (mayRun() && dice.chance(0.2)) {
+            if (mayRun() && random.chance(0.2)) {
                 commitUnasked(tenure, app);
             }
             live(tenure, apps, app);
@@ -182,12 +182,12 @@ public final class ModelApps implements Apps {
     }
 
     private void commit(Tenure tenure, String app, Consumer<Tenure.Commit> then) {
-        long count = machine.yard.nextCount();
-        machine.yard.observer().committing(tenure, count);
+        long count = machine.fleet.nextCount();
+        machine.fleet.observer().committing(tenure, count);
         tenure.commit(app, ByteBuffer.allocate(Long.BYTES).putLong(count).array(), outcome -> {
             if (agent.process().isAlive()) {
                 machine.world.counters().add(outcome);
-                machine.yard.observer().committed(tenure, app, count, outcome);
+                machine.fleet.observer().committed(tenure, app, count, outcome);
                 then.accept(outcome);
             }
         });
@@ -195,7 +195,7 @@ public final class ModelApps implements Apps {
 
     private void stopSoon(Runnable stop, Runnable done) {
         if (agent.process().reach("stop")) {
-            agent.process().after(areReal() ? dice.seconds(0.001, 1) : Duration.ZERO, () -> {
+            agent.process().after(areReal() ? random.seconds(0.001, 1) : Duration.ZERO, () -> {
                 stop.run();
                 done.run();
             });
@@ -213,6 +213,6 @@ public final class ModelApps implements Apps {
     }
 
     private boolean areReal() {
-        return machine.yard.blueprint().realApps();
+        return machine.fleet.spec().realApps();
     }
 }

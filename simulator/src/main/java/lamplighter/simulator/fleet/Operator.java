@@ -22,13 +22,13 @@ public final class Operator {
     private static final Duration DRAIN_LIMIT = Duration.ofSeconds(60);
     private static final Duration BEFORE_TRYING_AGAIN = Duration.ofSeconds(2);
 
-    private final Yard yard;
+    private final SimulatedFleet fleet;
     private int commands;
     private int recoveriesWanted;
     private boolean recovering;
 
-    Operator(Yard yard) {
-        this.yard = yard;
+    Operator(SimulatedFleet fleet) {
+        this.fleet = fleet;
     }
 
     public Command add(List<Assignment> assignments, boolean replace) {
@@ -47,7 +47,7 @@ public final class Operator {
     }
 
     public Command deleteApp(String app) {
-        yard.observer().deleting(app);
+        fleet.observer().deleting(app);
         return changeHosts("apps delete " + app, hosts -> hosts.deleteApp(app));
     }
 
@@ -76,7 +76,7 @@ public final class Operator {
         recoveriesWanted++;
         if (!recovering) {
             recovering = true;
-            yard.observer().recovering(false);
+            fleet.observer().recovering(false);
             recoverAgain(meddle);
         }
     }
@@ -98,7 +98,7 @@ public final class Operator {
     void insist(Supplier<Command> command) {
         for (int tries = 0; tries < 10; tries++) {
             Command running = command.get();
-            yard.runUntil(running::isOver, Duration.ofHours(1));
+            fleet.runUntil(running::isOver, Duration.ofHours(1));
             if (running.succeeded()) {
                 return;
             }
@@ -113,9 +113,9 @@ public final class Operator {
         command.then(succeeded -> {
             if (succeeded && covered == recoveriesWanted) {
                 recovering = false;
-                yard.observer().recovering(true);
+                fleet.observer().recovering(true);
             } else {
-                yard.world().timeline().after(BEFORE_TRYING_AGAIN, () -> recoverAgain(_ -> {}));
+                fleet.world().timeline().after(BEFORE_TRYING_AGAIN, () -> recoverAgain(_ -> {}));
             }
         });
     }
@@ -128,6 +128,6 @@ public final class Operator {
     }
 
     private Command run(String line, Function<Context, CompletableFuture<?>> action) {
-        return new Command(yard, "operator-" + ++commands, line, action);
+        return new Command(fleet, "operator-" + ++commands, line, action);
     }
 }

@@ -2,7 +2,7 @@ package lamplighter.simulator.fleet;
 
 import java.util.Arrays;
 import java.util.List;
-import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.kernel.World;
 
@@ -21,9 +21,9 @@ public final class Traffic {
         void answered(boolean write, long sentAt, Answer answer);
     }
 
-    private final Yard yard;
+    private final SimulatedFleet fleet;
     private final World world;
-    private final Dice dice;
+    private final SeededRandom random;
     private final double[] cumulative;
     private final double rps;
     private final double writeShare;
@@ -31,27 +31,27 @@ public final class Traffic {
     private int hottest;
     private boolean stopped;
 
-    public Traffic(Yard yard, int hostnames, double rps, double zipf, double writeShare, Listener listener) {
-        this.yard = yard;
-        this.world = yard.world();
-        this.dice = world.forkDice();
+    public Traffic(SimulatedFleet fleet, int hostnames, double rps, double zipf, double writeShare, Listener listener) {
+        this.fleet = fleet;
+        this.world = fleet.world();
+        this.random = world.forkDice();
         this.rps = rps;
         this.writeShare = writeShare;
         this.listener = listener;
         this.cumulative = new double[hostnames];
         Arrays.setAll(cumulative, rank -> (rank == 0 ? 0 : cumulative[rank - 1]) + Math.pow(rank + 1, -zipf));
-        if (rps > 0 && !yard.edges().isEmpty()) {
+        if (rps > 0 && !fleet.edges().isEmpty()) {
             sendNext();
         }
     }
 
     /** The hostname that is this far from being the busiest. */
     public String ranked(int rank) {
-        return Yard.hostname((hottest + rank) % cumulative.length);
+        return SimulatedFleet.hostname((hottest + rank) % cumulative.length);
     }
 
     public void shiftHotSet() {
-        hottest = dice.nextInt(cumulative.length);
+        hottest = random.nextInt(cumulative.length);
     }
 
     public void stop() {
@@ -62,18 +62,18 @@ public final class Traffic {
         if (stopped) {
             return;
         }
-        world.timeline().at(world.now() + (long) (dice.nextExponential() / rps * Timeline.SECOND), this::sendNext);
-        List<EdgeMachine> edges = yard.edges();
-        EdgeMachine edge = dice.oneOf(edges);
+        world.timeline().at(world.now() + (long) (random.nextExponential() / rps * Timeline.SECOND), this::sendNext);
+        List<EdgeMachine> edges = fleet.edges();
+        EdgeMachine edge = random.oneOf(edges);
         if (edge.process().isAlive()) {
-            int found = Arrays.binarySearch(cumulative, dice.nextDouble(cumulative[cumulative.length - 1]));
+            int found = Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
             send(edge, ranked(found < 0 ? -found - 1 : found));
         }
     }
 
     private void send(EdgeMachine edge, String hostname) {
         long sentAt = world.now();
-        boolean write = dice.chance(writeShare);
+        boolean write = random.chance(writeShare);
         edge.request(hostname, write, answer -> {
             switch (answer) {
                 case Answer.Served _ -> world.counters().add(Outcome.REQUEST_SERVED);

@@ -12,10 +12,10 @@ public final class MachineClock {
     private double drift;
     private boolean standing;
 
-    public MachineClock(Timeline timeline, Dice dice) {
+    public MachineClock(Timeline timeline, SeededRandom random) {
         this.timeline = timeline;
         this.setAt = timeline.now();
-        this.readingThen = dice.nextLong(1_000_000 * Timeline.SECOND);
+        this.readingThen = random.nextLong(1_000_000 * Timeline.SECOND);
     }
 
     public LocalTick now() {

@@ -26,7 +26,7 @@ public final class VirtualProcess implements Scheduler {
     private final World world;
     private final String name;
     private final MachineClock clock;
-    private final Dice dice;
+    private final SeededRandom random;
     private final Queue<Runnable> overdueTimers = new ArrayDeque<>();
     private final Queue<Runnable> overdueInput = new ArrayDeque<>();
     private Runnable afterEachTask = () -> {};
@@ -41,7 +41,7 @@ public final class VirtualProcess implements Scheduler {
         this.world = world;
         this.name = name;
         this.clock = clock;
-        this.dice = world.forkDice();
+        this.random = world.forkDice();
         this.runningSince = world.now();
     }
 
@@ -149,7 +149,7 @@ public final class VirtualProcess implements Scheduler {
 
     private void catchUp() {
         while (isRunning() && !(overdueTimers.isEmpty() && overdueInput.isEmpty())) {
-            Runnable task = dice.oneOf(List.of(overdueTimers, overdueInput)).poll();
+            Runnable task = random.oneOf(List.of(overdueTimers, overdueInput)).poll();
             if (task != null) {
                 run(task);
             }

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 public final class World {
     private final Timeline timeline = new Timeline();
     private final Counters counters = new Counters();
-    private final Dice dice;
+    private final SeededRandom random;
     private final @Nullable Consumer<String> trace;
     private long fingerprint;
     private boolean suspended;
 
     /** @param trace takes each line of the trace; without it the lines are never even composed */
     public World(long seed, @Nullable Consumer<String> trace) {
-        this.dice = new Dice(seed);
+        this.random = new SeededRandom(seed);
         this.trace = trace;
     }
 
@@ -32,8 +32,8 @@ public final class World {
         return counters;
     }
 
-    public Dice forkDice() {
-        return dice.fork();
+    public SeededRandom forkDice() {
+        return random.fork();
     }
 
     public void trace(String actor, Supplier<String> line) {

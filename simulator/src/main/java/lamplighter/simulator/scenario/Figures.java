@@ -14,12 +14,12 @@ import java.util.stream.Collectors;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.History;
-import lamplighter.simulator.check.Ledger;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.Machine;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.kernel.Counters;
 import lamplighter.simulator.store.Call;
 import lamplighter.simulator.store.Load;
@@ -31,8 +31,8 @@ final class Figures implements History {
     /** A request that took longer than this has waited for more than the network and a commit. */
     private static final long WAITED = 100 * MILLISECOND;
 
-    private final Yard yard;
-    private final Ledger ledger;
+    private final SimulatedFleet fleet;
+    private final BucketHistory history;
     private final Counters atStart = new Counters();
     private final Map<Load, List<Long>> eachSecond = new TreeMap<>();
     private final Map<String, Long> failures = new TreeMap<>();
@@ -44,14 +44,14 @@ final class Figures implements History {
     private long deaths;
     private long falseDeaths;
 
-    Figures(Yard yard, Ledger ledger) {
-        this.yard = yard;
-        this.ledger = ledger;
-        atStart.addAll(yard.world().counters());
-        hostnamesInSlot = new int[ledger.roster().slots()];
-        ledger.catalog().liveRows().forEach(row -> hostnamesInSlot[row.slot()]++);
-        ledger.tell(this);
-        yard.world().timeline().every(Duration.ofSeconds(1), () -> {
+    Figures(SimulatedFleet fleet, BucketHistory history) {
+        this.fleet = fleet;
+        this.history = history;
+        atStart.addAll(fleet.world().counters());
+        hostnamesInSlot = new int[history.roster().slots()];
+        history.catalog().liveRows().forEach(row -> hostnamesInSlot[row.slot()]++);
+        history.tell(this);
+        fleet.world().timeline().every(Duration.ofSeconds(1), () -> {
             for (Load load : Load.values()) {
                 eachSecond.computeIfAbsent(load, _ -> new ArrayList<>()).add(count(load));
             }
@@ -60,7 +60,7 @@ final class Figures implements History {
 
     void answered(boolean write, long sentAt, Answer answer) {
         answered++;
-        long took = yard.world().now() - sentAt;
+        long took = fleet.world().now() - sentAt;
         switch (answer) {
             case Answer.Refused(var refusal) -> failures.merge(refusal.text(), 1L, Long::sum);
             case Answer.Failed _ -> failures.merge(write ? "502 on a write" : "502 on a read", 1L, Long::sum);
@@ -82,7 +82,7 @@ final class Figures implements History {
 
     @Override
     public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
-        Life life = after != null && after.isSealed() ? ledger.life(after.incarnation()) : null;
+        IncarnationHistory life = after != null && after.isSealed() ? history.life(after.incarnation()) : null;
         if (life != null && !life.isSealed() && writer != life.agent().machine().uplink()) {
             Machine machine = life.agent().machine();
             boolean atFault = !life.agent().process().isRunning()
@@ -100,7 +100,7 @@ final class Figures implements History {
         long failed = failures.values().stream().mapToLong(Long::longValue).sum();
         long claims = count(Event.CLAIMED) + count(Event.CLAIM_LOST);
         report.put("requests", text("%,d answered, %,d failed %s", answered, failed, failed == 0 ? "" : failures));
-        report.put("reads that waited", Spread.of(readWaits.stream()).toString());
+        report.put("reads that waited", Percentiles.of(readWaits.stream()).toString());
         report.put("moves", text("%,d slots, %,d hostnames", moves, hostnamesMoved));
         report.put("lost races", text("%,d of %,d claims", count(Event.CLAIM_LOST), claims));
         report.put("deaths", text("%,d sealed by others, %,d of them false", deaths, falseDeaths));
@@ -117,12 +117,12 @@ final class Figures implements History {
     }
 
     private double fullestOverMean() {
-        var held = new HashMap<Life, Long>();
+        var held = new HashMap<IncarnationHistory, Long>();
         for (int slot = 0; slot < hostnamesInSlot.length; slot++) {
-            held.merge(ledger.owner(slot), (long) hostnamesInSlot[slot], Long::sum);
+            held.merge(history.owner(slot), (long) hostnamesInSlot[slot], Long::sum);
         }
         double mean = Arrays.stream(hostnamesInSlot).asDoubleStream().sum()
-                / ledger.roster().members().size();
+                / history.roster().members().size();
         return held.values().stream().mapToLong(Long::longValue).max().orElse(0) / mean;
     }
 
@@ -137,7 +137,7 @@ final class Figures implements History {
     }
 
     private long count(Enum<?> kind) {
-        return yard.world().counters().of(kind) - atStart.of(kind);
+        return fleet.world().counters().of(kind) - atStart.of(kind);
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

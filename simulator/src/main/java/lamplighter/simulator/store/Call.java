@@ -1,6 +1,6 @@
 package lamplighter.simulator.store;
 
-import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
 
 /** The kinds of request, with their latencies in the reference profile: p50, p99 and p99.9, in milliseconds. */
@@ -23,8 +23,8 @@ public enum Call {
     }
 
     /** Log-linear between the percentiles, from half the median to twice p99.9. */
-    long drawLatency(Dice dice) {
-        double rank = dice.nextDouble();
+    long drawLatency(SeededRandom random) {
+        double rank = random.nextDouble();
         if (rank < 0.5) {
             return (long) (p50 * (0.5 + rank) * Timeline.MILLISECOND);
         }

@@ -12,7 +12,7 @@ import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.ListResult;
 import lamplighter.protocol.bucket.PutResult;
 import lamplighter.protocol.bucket.Write;
-import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
@@ -36,37 +36,37 @@ final class VirtualBucket implements Bucket {
     private final VirtualStore store;
     private final VirtualProcess process;
     private final Uplink uplink;
-    private final Dice dice;
+    private final SeededRandom random;
 
     VirtualBucket(World world, VirtualStore store, VirtualProcess process, Uplink uplink) {
         this.world = world;
         this.store = store;
         this.process = process;
         this.uplink = uplink;
-        this.dice = world.forkDice();
+        this.random = world.forkDice();
     }
 
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        new Exchange<>(Call.GET, "get " + key, () -> store.shelf().get(key, known), reply, reply::accept).send();
+        new Exchange<>(Call.GET, "get " + key, () -> store.table().get(key, known), reply, reply::accept).send();
     }
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
         world.counters().add(Load.BYTES_WRITTEN, write.body().length);
-        new Exchange<>(Call.PUT, "put " + write.key(), () -> store.shelf().put(uplink, write), reply, reply::accept)
+        new Exchange<>(Call.PUT, "put " + write.key(), () -> store.table().put(uplink, write), reply, reply::accept)
                 .send();
     }
 
     @Override
     public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
-        Supplier<ListResult> page = () -> store.shelf().list(prefix, continuation);
+        Supplier<ListResult> page = () -> store.table().list(prefix, continuation);
         new Exchange<>(Call.LIST, "list " + prefix, page, reply, reply::accept).send();
     }
 
     @Override
     public void delete(String key, Consumer<DeleteResult> reply) {
-        new Exchange<>(Call.DELETE, "delete " + key, () -> store.shelf().delete(uplink, key), reply, reply::accept)
+        new Exchange<>(Call.DELETE, "delete " + key, () -> store.table().delete(uplink, key), reply, reply::accept)
                 .send();
     }
 
@@ -127,19 +127,19 @@ final class VirtualBucket implements Bucket {
                 return;
             }
             long latency = store.drawLatency(call);
-            Mishap mishap = store.drawMishap(call);
-            if (mishap == null) {
+            RequestFault requestFault = store.drawMishap(call);
+            if (requestFault == null) {
                 decideWithin(latency);
             } else {
-                suffer(mishap, latency);
+                suffer(requestFault, latency);
             }
         }
 
-        private void suffer(Mishap mishap, long latency) {
-            world.counters().add(mishap);
-            world.trace("bucket", () -> mishap + ": " + process.name() + "'s " + point);
-            switch (mishap) {
-                case STALL -> decideWithin(latency + dice.nextLong(2 * SECOND, 30 * SECOND));
+        private void suffer(RequestFault requestFault, long latency) {
+            world.counters().add(requestFault);
+            world.trace("bucket", () -> requestFault + ": " + process.name() + "'s " + point);
+            switch (requestFault) {
+                case STALL -> decideWithin(latency + random.nextLong(2 * SECOND, 30 * SECOND));
                 case ERROR_BEFORE -> fail(latency, INTERNAL_ERROR);
                 case CONFLICT -> fail(latency, CONFLICT);
                 case REQUEST_LOST -> timeOut();
@@ -153,13 +153,13 @@ final class VirtualBucket implements Bucket {
                 }
                 case LANDS_LATE -> {
                     fail(latency, RESET);
-                    proceedAfter(dice.seconds(0.2, 240).toNanos(), () -> decideWithin(latency));
+                    proceedAfter(random.seconds(0.2, 240).toNanos(), () -> decideWithin(latency));
                 }
             }
         }
 
         private void decideWithin(long latency) {
-            long before = dice.nextLong(latency + 1);
+            long before = random.nextLong(latency + 1);
             proceedAfter(before, () -> {
                 if (store.isAway()) {
                     timeOut();

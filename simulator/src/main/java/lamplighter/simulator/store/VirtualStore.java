@@ -10,12 +10,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import lamplighter.protocol.bucket.Bucket;
-import lamplighter.simulator.kernel.Dice;
+import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
 
-/** The store around the {@link Shelf}: its latency, throttle, outages and mishaps. It starts in the reference profile. */
+/** The store around the {@link ObjectTable}: its latency, throttle, outages and mishaps. It starts in the reference profile. */
 public final class VirtualStore {
     public static final int REFERENCE_RPS = 3000;
 
@@ -24,13 +24,13 @@ public final class VirtualStore {
     private static final double BEARABLE_MISHAPS = 0.1;
     private static final int BEARABLE_CAPACITY_DIVISOR = 3;
 
-    private static final List<Mishap> MISHAPS = List.of(Mishap.values());
+    private static final List<RequestFault> MISHAPS = List.of(RequestFault.values());
 
     private final World world;
-    private final Dice dice;
-    private final Shelf shelf;
+    private final SeededRandom random;
+    private final ObjectTable table;
     private final double[] shares =
-            MISHAPS.stream().mapToDouble(Mishap::referenceShare).toArray();
+            MISHAPS.stream().mapToDouble(RequestFault::referenceShare).toArray();
     private final List<Integer> throttles = new ArrayList<>();
     private final double latencyScale;
     private int maxRps;
@@ -42,18 +42,18 @@ public final class VirtualStore {
     private boolean awaySilently;
 
     /** @param latencyScale 1 for the reference profile */
-    public VirtualStore(World world, Set<Oddity> oddities, int maxRps, double latencyScale) {
+    public VirtualStore(World world, Set<StoreQuirk> quirks, int maxRps, double latencyScale) {
         this.world = world;
-        this.dice = world.forkDice();
-        this.shelf = new Shelf(world, oddities);
+        this.random = world.forkDice();
+        this.table = new ObjectTable(world, quirks);
         this.latencyScale = latencyScale;
         this.maxRps = maxRps;
         this.tokens = burst();
         throttles.add(maxRps);
     }
 
-    public Shelf shelf() {
-        return shelf;
+    public ObjectTable table() {
+        return table;
     }
 
     public Bucket connect(VirtualProcess process, Uplink uplink) {
@@ -98,12 +98,12 @@ public final class VirtualStore {
     }
 
     /** The mishap befalls this much more of all requests, for a time. */
-    public void suffer(Mishap mishap, double share, Duration length) {
-        shares[MISHAPS.indexOf(mishap)] += share;
+    public void suffer(RequestFault requestFault, double share, Duration length) {
+        shares[MISHAPS.indexOf(requestFault)] += share;
         if (Arrays.stream(shares).sum() > BEARABLE_MISHAPS) {
             uselessFor(length);
         }
-        world.timeline().after(length, () -> shares[MISHAPS.indexOf(mishap)] -= share);
+        world.timeline().after(length, () -> shares[MISHAPS.indexOf(requestFault)] -= share);
     }
 
     boolean isAway() {
@@ -125,7 +125,7 @@ public final class VirtualStore {
     }
 
     long drawLatency(Call call) {
-        return (long) (call.drawLatency(dice) * latencyScale) + extraLatency;
+        return (long) (call.drawLatency(random) * latencyScale) + extraLatency;
     }
 
     long refusalLatency() {
@@ -133,12 +133,12 @@ public final class VirtualStore {
     }
 
     @Nullable
-    Mishap drawMishap(Call call) {
-        double draw = dice.nextDouble();
+    RequestFault drawMishap(Call call) {
+        double draw = random.nextDouble();
         for (int i = 0; i < shares.length; i++) {
             draw -= shares[i];
             if (draw < 0) {
-                return MISHAPS.get(i) == Mishap.CONFLICT && call != Call.PUT ? null : MISHAPS.get(i);
+                return MISHAPS.get(i) == RequestFault.CONFLICT && call != Call.PUT ? null : MISHAPS.get(i);
             }
         }
         return null;

@@ -6,7 +6,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.RosterHead;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.api.Test;
 
@@ -19,17 +19,17 @@ class AutoscalingTest extends Incident {
         open(6, 0, 12, Settings.DEFAULT);
 
         for (int name = 0; name < NAMES; name++) {
-            BoxMachine box = yard.addBox("cloud-a", 1);
+            BoxMachine box = fleet.addBox("cloud-a", 1);
             Runnable leave = name % 4 == 0 ? box::powerOff : () -> box.terminate(() -> {});
-            yard.world().timeline().after(seconds(3), leave);
+            fleet.world().timeline().after(seconds(3), leave);
             runFor(0.2);
         }
         runFor(180);
 
         assertThat(count(Event.JOINED)).isGreaterThan(NAMES * 9L / 10);
-        assertThat(yard.store().shelf().keysUnder(Beat.PREFIX)).hasSize(6);
-        assertThat(yard.store().shelf().keysUnder(RosterHead.SNAPSHOTS)).hasSizeLessThan(10);
-        assertThat(yard.store().shelf().peek(RosterHead.KEY).body()).hasSizeLessThan(8192);
+        assertThat(fleet.store().table().keysUnder(Beat.PREFIX)).hasSize(6);
+        assertThat(fleet.store().table().keysUnder(RosterHead.SNAPSHOTS)).hasSizeLessThan(10);
+        assertThat(fleet.store().table().peek(RosterHead.KEY).body()).hasSizeLessThan(8192);
         everythingIsServed();
     }
 
@@ -37,11 +37,11 @@ class AutoscalingTest extends Incident {
     void aBoxThatSleptThroughTheCollectionOfItsBeatServesNothingWhenThatBeatIsCreatedAgain() {
         open(4, 1);
         BoxMachine sleeper = owner();
-        Life life = lifeOf(sleeper);
+        IncarnationHistory life = lifeOf(sleeper);
 
         sleeper.pause(seconds(170));
         runFor(169);
-        assertThat(yard.store().shelf().peek(Beat.key(sleeper.name()))).isNull();
+        assertThat(fleet.store().table().peek(Beat.key(sleeper.name()))).isNull();
         sleeper.uplink().delayReplies("get roster", seconds(5), seconds(6));
         runFor(4);
 
@@ -57,14 +57,14 @@ class AutoscalingTest extends Incident {
     @Test
     void aJoinerThatSleptThroughTheCollectionOfItsBeatComesBackAsAnotherIncarnation() {
         open(4, 1);
-        BoxMachine joiner = yard.addBox("dc", 1);
+        BoxMachine joiner = fleet.addBox("dc", 1);
         joiner.start();
-        runUntil(() -> yard.store().shelf().peek(Beat.key(joiner.name())) != null);
-        Life life = lifeOf(joiner);
+        runUntil(() -> fleet.store().table().peek(Beat.key(joiner.name())) != null);
+        IncarnationHistory life = lifeOf(joiner);
 
         joiner.pause(seconds(190));
         runFor(189);
-        assertThat(yard.store().shelf().peek(Beat.key(joiner.name()))).isNull();
+        assertThat(fleet.store().table().peek(Beat.key(joiner.name()))).isNull();
         joiner.uplink().delayReplies("get roster", seconds(5), seconds(6));
         runFor(30);
 
@@ -76,7 +76,7 @@ class AutoscalingTest extends Incident {
     void aDeleteThatLandsOnALiveBeatCostsARestartAndNothingElse() {
         open(4, 1);
         BoxMachine box = owner();
-        yard.boxes().forEach(each -> each.uplink().delayRequests("delete beats/", seconds(60), seconds(140)));
+        fleet.boxes().forEach(each -> each.uplink().delayRequests("delete beats/", seconds(60), seconds(140)));
         box.powerOff();
         runUntilShopLeaves(box);
         runFor(60);
@@ -84,7 +84,7 @@ class AutoscalingTest extends Incident {
 
         box.start();
         runFor(57);
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         box.uplink().cut(seconds(40)); // Or its next beat would create the key again.
         runFor(60);
 

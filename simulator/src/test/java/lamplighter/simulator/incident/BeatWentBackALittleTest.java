@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,19 +18,19 @@ class BeatWentBackALittleTest extends Incident {
         open(8, 0, 32, lease(leaseSeconds));
         runFor(secondsBefore);
         BoxMachine box = bystanders().getFirst();
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         String key = Beat.key(box.name());
         runUntilItHasBeaten(box);
-        StoredObject old = yard.store().shelf().peek(key);
+        StoredObject old = fleet.store().table().peek(key);
         for (int beat = 0; beat < beatsLost; beat++) {
             runUntilItHasBeaten(box);
         }
         box.uplink().cut(FOR_GOOD);
         runFor(0.7);
 
-        Map<String, StoredObject> objects = yard.store().shelf().backup();
+        Map<String, StoredObject> objects = fleet.store().table().backup();
         objects.put(key, old);
-        yard.store().shelf().restore(objects);
+        fleet.store().table().restore(objects);
         runUntil(life::isSealed);
 
         assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(leaseSeconds);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.store.StoredObject;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  */
 class BeatWentBackTest extends Incident {
     private BoxMachine box;
-    private Life life;
+    private IncarnationHistory life;
     private String key;
     private StoredObject old;
 
@@ -29,7 +29,7 @@ class BeatWentBackTest extends Incident {
         box = bystanders().getFirst();
         life = lifeOf(box);
         key = Beat.key(box.name());
-        old = yard.store().shelf().peek(key);
+        old = fleet.store().table().peek(key);
         runFor(40);
     }
 
@@ -46,7 +46,7 @@ class BeatWentBackTest extends Incident {
         cutOff();
         putBack();
         runFor(1);
-        yard.operator().evict(box.name());
+        fleet.operator().evict(box.name());
 
         itStopsBeforeItsSeal();
     }
@@ -56,7 +56,7 @@ class BeatWentBackTest extends Incident {
         cutOff();
         wardens().forEach(warden -> warden.pause(seconds(2)));
         putBack();
-        yard.operator().evict(box.name());
+        fleet.operator().evict(box.name());
 
         itStopsBeforeItsSeal();
     }
@@ -64,7 +64,7 @@ class BeatWentBackTest extends Incident {
     @Test
     void norWhenTheKeyWasMissingInBetween() {
         cutOff();
-        yard.store().shelf().lose(key);
+        fleet.store().table().lose(key);
         runFor(2);
         putBack();
 
@@ -90,17 +90,17 @@ class BeatWentBackTest extends Incident {
         wardens().forEach(Machine::powerOff);
         runFor(5);
         putBack();
-        yard.operator().evict(box.name());
+        fleet.operator().evict(box.name());
 
         itStopsBeforeItsSeal();
     }
 
     @Test
     void theShorterLeaseThatItStatesDoesNotCount() {
-        complete(yard.operator().set("lease", settings -> settings.withLeaseMillis(8000)));
+        complete(fleet.operator().set("lease", settings -> settings.withLeaseMillis(8000)));
         runFor(20);
-        old = yard.store().shelf().peek(key);
-        complete(yard.operator().set("lease", settings -> settings.withLeaseMillis(20_000)));
+        old = fleet.store().table().peek(key);
+        complete(fleet.operator().set("lease", settings -> settings.withLeaseMillis(20_000)));
         runFor(20);
         cutOff();
         putBack();
@@ -110,9 +110,9 @@ class BeatWentBackTest extends Incident {
 
     @Test
     void norByATwinWhoseReadsStumble() {
-        BoxMachine twin = yard.addTwin(box);
+        BoxMachine twin = fleet.addTwin(box);
         runFor(40);
-        old = yard.store().shelf().peek(key);
+        old = fleet.store().table().peek(key);
         runFor(40);
         cutOff();
         putBack();
@@ -129,15 +129,15 @@ class BeatWentBackTest extends Incident {
     }
 
     private void putBack() {
-        Map<String, StoredObject> objects = yard.store().shelf().backup();
+        Map<String, StoredObject> objects = fleet.store().table().backup();
         objects.put(key, old);
-        yard.store().shelf().restore(objects);
+        fleet.store().table().restore(objects);
     }
 
     private void itStopsBeforeItsSeal() {
         BoxMachine onlooker = bystanders().get(1);
         runUntil(() -> Beat.signalsSeal(
-                Beat.signalOfSize(yard.store().shelf().peek(key).body().length)));
+                Beat.signalOfSize(fleet.store().table().peek(key).body().length)));
 
         assertThat(serves(box)).isFalse();
         runUntil(() -> onlooker.agent().box().roster().members().stream()

@@ -19,19 +19,19 @@ class BrownOutTest extends Incident {
     @BeforeEach
     void brownOut() {
         build(BOXES, 0, CatalogHead.DEFAULT_SLOTS, Settings.DEFAULT, Set.of());
-        yard.open();
+        fleet.open();
         runFor(40);
-        yard.store().slow(seconds(0.5), FOR_GOOD);
-        yard.store().throttle(VirtualStore.REFERENCE_RPS / 3, FOR_GOOD);
+        fleet.store().slow(seconds(0.5), FOR_GOOD);
+        fleet.store().throttle(VirtualStore.REFERENCE_RPS / 3, FOR_GOOD);
         runFor(10);
     }
 
     @Test
     void aDeathDuringAnOutageIsKnownToAllSoonAfterTheReturn() {
-        yard.store().goAway(seconds(35), true);
+        fleet.store().goAway(seconds(35), true);
         bystanders().getFirst().powerOff();
         runFor(35);
-        long returned = yard.world().now();
+        long returned = fleet.world().now();
         lagOfTheLastBox(BOXES - 1);
 
         assertThat(secondsSince(returned)).isLessThan(12);
@@ -40,7 +40,7 @@ class BrownOutTest extends Incident {
 
     @Test
     void theDeadOfAnOutageAreSealedSoonAfterTheLivingAreBack() {
-        yard.store().goAway(seconds(45), true);
+        fleet.store().goAway(seconds(45), true);
         bystanders().subList(0, 30).forEach(Machine::powerOff);
         runFor(45);
 
@@ -69,8 +69,8 @@ class BrownOutTest extends Incident {
     }
 
     private double lagOfTheLastBox(int survivors) {
-        runUntil(() -> lists(ledger.roster(), survivors));
-        return runUntil(() -> yard.boxes().stream()
+        runUntil(() -> lists(history.roster(), survivors));
+        return runUntil(() -> fleet.boxes().stream()
                 .filter(Machine::isPowered)
                 .allMatch(box -> lists(box.agent().box().roster(), survivors)));
     }

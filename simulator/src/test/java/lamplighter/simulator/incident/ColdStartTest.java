@@ -9,7 +9,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.simulator.fleet.BoxMachine;
-import lamplighter.simulator.store.Oddity;
+import lamplighter.simulator.store.StoreQuirk;
 import org.junit.jupiter.api.Test;
 
 /** Hostnames are imported into a fleet that is already up. */
@@ -18,19 +18,19 @@ class ColdStartTest extends Incident {
 
     @Test
     void firstHeirsClaimWithoutReading() {
-        startBoxes(EnumSet.of(Oddity.IF_MATCH_CREATES));
-        yard.boxes().forEach(box -> box.uplink().delayRequests("get " + Binding.PREFIX, LOST, FOR_GOOD));
+        startBoxes(EnumSet.of(StoreQuirk.IF_MATCH_CREATES));
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("get " + Binding.PREFIX, LOST, FOR_GOOD));
 
-        yard.importHostnames();
+        fleet.importHostnames();
 
         runUntil(() -> count(Event.CLAIMED) == HOSTNAMES);
     }
 
     @Test
     void whereTagsCannotBeForeseenNoClaimIsWastedOnAGuess() {
-        startBoxes(EnumSet.of(Oddity.OPAQUE_TAGS));
+        startBoxes(EnumSet.of(StoreQuirk.OPAQUE_TAGS));
 
-        yard.importHostnames();
+        fleet.importHostnames();
 
         runUntil(() -> count(Event.CLAIMED) == HOSTNAMES);
         assertThat(count(Event.CLAIM_LOST)).isZero();
@@ -38,22 +38,22 @@ class ColdStartTest extends Incident {
 
     @Test
     void aSecondHeirReadsAndSoFindsThatTheBindingIsGone() {
-        startBoxes(EnumSet.of(Oddity.IF_MATCH_CREATES));
+        startBoxes(EnumSet.of(StoreQuirk.IF_MATCH_CREATES));
         BoxMachine first = wardens().getLast();
         // The bystanders miss the epoch that names the first heirs.
         bystanders().forEach(box -> box.uplink().delayRequests("get roster", LOST, seconds(12)));
-        yard.importHostnames();
+        fleet.importHostnames();
         runUntil(() ->
-                first.agent().wouldServe().size() == HOSTNAMES / yard.boxes().size());
+                first.agent().wouldServe().size() == HOSTNAMES / fleet.boxes().size());
         List<String> keys = first.agent().wouldServe().stream()
                 .map(tenure -> Binding.key(tenure.slot()))
                 .toList();
 
         first.kill();
-        keys.forEach(yard.store().shelf()::lose);
+        keys.forEach(fleet.store().table()::lose);
         runFor(30);
 
-        assertThat(yard.store().shelf().keysUnder(Binding.PREFIX)).doesNotContainAnyElementsOf(keys);
+        assertThat(fleet.store().table().keysUnder(Binding.PREFIX)).doesNotContainAnyElementsOf(keys);
         assertThat(count(Event.SLOT_DAMAGED)).isEqualTo(keys.size());
     }
 
@@ -65,17 +65,17 @@ class ColdStartTest extends Incident {
         late.uplink().cut(seconds(6));
         runFor(3.5);
 
-        yard.importHostnames();
+        fleet.importHostnames();
         runFor(60);
 
-        assertThat(late.agent().wouldServe()).hasSize(HOSTNAMES / yard.boxes().size());
+        assertThat(late.agent().wouldServe()).hasSize(HOSTNAMES / fleet.boxes().size());
         assertThat(count(Event.CLAIMED)).isEqualTo(HOSTNAMES);
     }
 
-    private void startBoxes(Set<Oddity> oddities) {
-        build(6, 0, HOSTNAMES, Settings.DEFAULT, oddities);
-        yard.makeCluster();
-        yard.startBoxes();
+    private void startBoxes(Set<StoreQuirk> quirks) {
+        build(6, 0, HOSTNAMES, Settings.DEFAULT, quirks);
+        fleet.makeCluster();
+        fleet.startBoxes();
         runFor(20);
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.EnumSet;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.ownership.Tenure;
-import lamplighter.simulator.store.Oddity;
+import lamplighter.simulator.store.StoreQuirk;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,8 +13,13 @@ class CommitCostTest extends Incident {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCommitWaitsForTheRosterOnlyWhereIfMatchCreates(boolean creates) {
-        build(4, 1, 1, Settings.DEFAULT, creates ? EnumSet.of(Oddity.IF_MATCH_CREATES) : EnumSet.noneOf(Oddity.class));
-        yard.open();
+        build(
+                4,
+                1,
+                1,
+                Settings.DEFAULT,
+                creates ? EnumSet.of(StoreQuirk.IF_MATCH_CREATES) : EnumSet.noneOf(StoreQuirk.class));
+        fleet.open();
         runFor(20);
         post();
         runFor(2);

@@ -11,7 +11,7 @@ import lamplighter.protocol.operator.Assignment;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
 
 /** A store that has lost data stops the serving that depends on it, until {@code recover}. */
@@ -19,17 +19,17 @@ class DamageTest extends Incident {
     @Test
     void anOldDiskStopsTheFleetAndRecoveryStartsAboveEveryGenerationIssued() {
         open(5, 1);
-        var backup = yard.store().shelf().backup();
+        var backup = fleet.store().table().backup();
         BoxMachine first = owner();
         first.kill();
         runUntilShopLeaves(first);
 
-        yard.store().shelf().restore(backup);
+        fleet.store().table().restore(backup);
         runFor(30);
-        assertThat(yard.boxes()).noneMatch(this::serves);
+        assertThat(fleet.boxes()).noneMatch(this::serves);
         assertThat(get()).isEqualTo(new Answer.Refused(Refusal.DAMAGED));
 
-        yard.operator().recover(_ -> {});
+        fleet.operator().recover(_ -> {});
         everythingIsServed();
         assertThat(shop().generation()).isGreaterThan(2);
     }
@@ -37,15 +37,15 @@ class DamageTest extends Incident {
     @Test
     void anEdgeWithTheRecoveredRosterDoesNotRouteByTheLostCatalog() {
         open(3, 1, 2, Settings.DEFAULT);
-        var backup = yard.store().shelf().backup();
-        complete(yard.operator().add(List.of(new Assignment(SHOP, Yard.hostname(1))), true));
+        var backup = fleet.store().table().backup();
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, SimulatedFleet.hostname(1))), true));
         everythingIsServed();
         edge().uplink().delayReplies("get catalog/", LOST, seconds(70));
         runFor(1);
 
-        yard.store().shelf().restore(backup);
-        yard.operator().recover(_ -> {});
-        runUntil(() -> !yard.operator().isRecovering());
+        fleet.store().table().restore(backup);
+        fleet.operator().recover(_ -> {});
+        runUntil(() -> !fleet.operator().isRecovering());
         runFor(15);
 
         assertThat(get()).isEqualTo(new Answer.Refused(Refusal.STALE_CATALOG));
@@ -56,13 +56,13 @@ class DamageTest extends Incident {
     void anEmptyDiskIsNotQuietlyFilledAgain() {
         open(5, 1);
 
-        yard.store().shelf().restore(Map.of());
+        fleet.store().table().restore(Map.of());
         runFor(30);
         assertThat(get()).isEqualTo(new Answer.Refused(Refusal.DAMAGED));
 
-        yard.operator().recover(_ -> {});
-        runUntil(() -> !yard.operator().isRecovering());
-        complete(yard.operator().add(List.of(new Assignment(SHOP, null)), false));
+        fleet.operator().recover(_ -> {});
+        runUntil(() -> !fleet.operator().isRecovering());
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, null)), false));
         everythingIsServed();
         assertThat(shop().generation()).isGreaterThan(1);
     }
@@ -72,7 +72,7 @@ class DamageTest extends Incident {
         open(4, 1, 8, Settings.DEFAULT);
         BoxMachine dead = owner();
 
-        yard.store().shelf().lose("apps/" + shop().slot());
+        fleet.store().table().lose("apps/" + shop().slot());
         dead.kill();
         runFor(20);
 
@@ -87,31 +87,31 @@ class DamageTest extends Incident {
     @Test
     void strayBeatsThatKeepLandingCostRecoveryOneMoreWaitAtMost() {
         open(8, 0);
-        for (BoxMachine box : yard.boxes()) {
-            int number = yard.boxes().indexOf(box);
+        for (BoxMachine box : fleet.boxes()) {
+            int number = fleet.boxes().indexOf(box);
             box.uplink().delayRequests("put beats/", seconds(15 + 20 * number), seconds(3));
         }
         runFor(3);
-        yard.boxes().forEach(BoxMachine::powerOff);
-        yard.store().shelf().restore(Map.of());
+        fleet.boxes().forEach(BoxMachine::powerOff);
+        fleet.store().table().restore(Map.of());
 
-        yard.operator().recover(_ -> {});
+        fleet.operator().recover(_ -> {});
 
-        assertThat(runUntil(() -> !yard.operator().isRecovering())).isLessThan(50);
+        assertThat(runUntil(() -> !fleet.operator().isRecovering())).isLessThan(50);
     }
 
     @Test
     void aRecoveryWhoseHaltIsRolledBackStopsAndTheNextSucceeds() {
         open(4, 1);
-        var backup = yard.store().shelf().backup();
-        yard.operator().recover(_ -> {});
+        var backup = fleet.store().table().backup();
+        fleet.operator().recover(_ -> {});
         runFor(5);
 
-        yard.boxes().forEach(BoxMachine::powerOff);
-        yard.store().shelf().restore(backup);
-        yard.boxes().forEach(BoxMachine::start);
+        fleet.boxes().forEach(BoxMachine::powerOff);
+        fleet.store().table().restore(backup);
+        fleet.boxes().forEach(BoxMachine::start);
 
-        assertThat(runUntil(() -> !yard.operator().isRecovering())).isLessThan(30);
+        assertThat(runUntil(() -> !fleet.operator().isRecovering())).isLessThan(30);
         assertThat(count(Command.Exit.COMMAND_REFUSED)).isOne();
         everythingIsServed();
     }
@@ -119,16 +119,16 @@ class DamageTest extends Incident {
     @Test
     void anEdgeFollowsASecondRecoveryThoughTheStoresClockHasSteppedBack() {
         open(3, 1);
-        yard.operator().recover(_ -> {});
+        fleet.operator().recover(_ -> {});
         everythingIsServed();
-        yard.store().shelf().stepClock(seconds(-600));
-        complete(yard.operator().add(List.of(new Assignment(Yard.hostname(1), null)), false));
+        fleet.store().table().stepClock(seconds(-600));
+        complete(fleet.operator().add(List.of(new Assignment(SimulatedFleet.hostname(1), null)), false));
         for (int change = 0; change < 10; change++) { // The catalog's version outruns the roster's revision.
-            complete(yard.operator().add(List.of(new Assignment("more-" + change + ".example", SHOP)), false));
+            complete(fleet.operator().add(List.of(new Assignment("more-" + change + ".example", SHOP)), false));
         }
         runFor(2);
 
-        yard.operator().recover(_ -> {});
+        fleet.operator().recover(_ -> {});
 
         everythingIsServed();
     }

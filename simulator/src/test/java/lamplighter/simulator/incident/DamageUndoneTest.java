@@ -19,16 +19,16 @@ class DamageUndoneTest extends Incident {
     void boxesThatSawTheLossStayStopped() {
         loseTheDiskFor(5, 1);
 
-        assertThat(yard.boxes()).noneMatch(this::serves);
+        assertThat(fleet.boxes()).noneMatch(this::serves);
     }
 
     private void loseTheDiskFor(double secondsLost, double secondsAway) {
         open(4, 1);
-        Map<String, StoredObject> copy = yard.store().shelf().backup();
-        yard.store().goAway(seconds(secondsAway), false);
-        yard.store().shelf().restore(Map.of());
+        Map<String, StoredObject> copy = fleet.store().table().backup();
+        fleet.store().goAway(seconds(secondsAway), false);
+        fleet.store().table().restore(Map.of());
         runFor(secondsLost);
-        yard.store().shelf().restore(copy);
+        fleet.store().table().restore(copy);
         runFor(30);
     }
 }

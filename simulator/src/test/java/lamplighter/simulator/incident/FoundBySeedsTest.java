@@ -8,11 +8,11 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Assignment;
 import lamplighter.protocol.roster.RosterHead;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
-import lamplighter.simulator.fleet.Yard;
-import lamplighter.simulator.store.Shelf;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoredObject;
 import lamplighter.simulator.store.Uplink;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,7 @@ class FoundBySeedsTest extends Incident {
         BoxMachine dead = owner();
 
         dead.powerOff();
-        yard.store().shelf().stepClock(seconds(-600));
+        fleet.store().table().stepClock(seconds(-600));
 
         assertThat(runUntilShopLeaves(dead)).isLessThan(15);
     }
@@ -35,11 +35,11 @@ class FoundBySeedsTest extends Incident {
     @Test
     void aBusyOperatorDoesNotHideTheDeathOfEveryWarden() {
         open(6, 0);
-        List<Life> dead = wardens().stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead = wardens().stream().map(this::lifeOf).toList();
 
         wardens().forEach(Machine::powerOff);
         for (int number = 1; number < 15; number++) {
-            complete(yard.operator().add(List.of(new Assignment(Yard.hostname(number), null)), false));
+            complete(fleet.operator().add(List.of(new Assignment(SimulatedFleet.hostname(number), null)), false));
             runFor(2);
         }
 
@@ -50,7 +50,7 @@ class FoundBySeedsTest extends Incident {
     void wardensThatDieJustBeforeASealHandOnTheirWatch() {
         open(8, 0, 8, lease(20));
         BoxMachine first = bystanders().getFirst();
-        Life life = lifeOf(first);
+        IncarnationHistory life = lifeOf(first);
         runUntilItHasBeaten(first);
 
         first.powerOff();
@@ -65,7 +65,7 @@ class FoundBySeedsTest extends Incident {
     void aCrashLoopThatNoWardenSeesStillNamesTheMemberThatItReplaced() {
         open(8, 0);
         BoxMachine box = bystanders().getFirst();
-        Life member = lifeOf(box);
+        IncarnationHistory member = lifeOf(box);
         allBut(box).forEach(other -> other.uplink().delayReplies("list ", LOST, seconds(14)));
 
         for (int crash = 0; crash < 7; crash++) {
@@ -94,12 +94,12 @@ class FoundBySeedsTest extends Incident {
     void evictingADeadBoxDoesNotStartItsLeaseAgain() {
         open(6, 0, 6, lease(20));
         BoxMachine dead = bystanders().getFirst();
-        Life life = lifeOf(dead);
+        IncarnationHistory life = lifeOf(dead);
 
         dead.powerOff();
         runFor(12);
-        yard.store().shelf().stepClock(seconds(-100));
-        complete(yard.operator().evict(dead.name()));
+        fleet.store().table().stepClock(seconds(-100));
+        complete(fleet.operator().evict(dead.name()));
 
         assertThat(isMember(life)).isFalse();
         assertThat(secondsSince(life.lastBeatAt())).isLessThan(24);
@@ -109,12 +109,12 @@ class FoundBySeedsTest extends Incident {
     void anEvictionIsTheCauseOfDeathThoughNoWardenSawIt() {
         open(6, 0);
         BoxMachine box = bystanders().getFirst();
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         wardens().forEach(warden -> warden.uplink().delayReplies("list ", LOST, seconds(4)));
 
-        complete(yard.operator().evict(box.name()));
+        complete(fleet.operator().evict(box.name()));
 
-        assertThat(ledger.roster().departure(life.incarnation()).cause()).isEqualTo("evicted by an operator");
+        assertThat(history.roster().departure(life.incarnation()).cause()).isEqualTo("evicted by an operator");
     }
 
     @ParameterizedTest
@@ -122,7 +122,7 @@ class FoundBySeedsTest extends Incident {
     void wardensThatCannotDoTheirWorkDoNotKeepOthersFromIt(String lostReplies) {
         open(8, 0);
         BoxMachine dead = bystanders().getFirst();
-        Life life = lifeOf(dead);
+        IncarnationHistory life = lifeOf(dead);
         wardens().forEach(warden -> warden.uplink().delayReplies(lostReplies, LOST, FOR_GOOD));
 
         dead.powerOff();
@@ -134,9 +134,9 @@ class FoundBySeedsTest extends Incident {
     void wardensThatDieAfterOnePulseDoNotCostAnElection() {
         open(8, 0);
         BoxMachine dead = bystanders().getFirst();
-        Life life = lifeOf(dead);
+        IncarnationHistory life = lifeOf(dead);
         dead.powerOff();
-        yard.store().goAway(seconds(60), false);
+        fleet.store().goAway(seconds(60), false);
         runFor(63);
 
         wardens().forEach(Machine::powerOff);
@@ -150,14 +150,14 @@ class FoundBySeedsTest extends Incident {
         open(8, 0);
         BoxMachine dead = bystanders().getFirst();
         BoxMachine survivor = bystanders().getLast();
-        Life life = lifeOf(dead);
+        IncarnationHistory life = lifeOf(dead);
         dead.powerOff();
-        yard.store().goAway(seconds(60), false);
+        fleet.store().goAway(seconds(60), false);
         runFor(60);
 
         wardens().forEach(Machine::powerOff);
         survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every election.
-        yard.store().shelf().watch(new Shelf.Watcher() {
+        fleet.store().table().watch(new ObjectTable.Watcher() {
             @Override
             public void written(Uplink writer, String key, StoredObject before, StoredObject after) {
                 allBut(survivor).stream()
@@ -176,13 +176,14 @@ class FoundBySeedsTest extends Incident {
     void aSurvivorKeepsItsWatchFromOneIncarnationToTheNext() {
         open(4, 0, 4, lease(20));
         BoxMachine survivor = wardens().getFirst();
-        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
         allBut(survivor).forEach(Machine::powerOff);
-        yard.store().shelf().stepClock(seconds(-600));
+        fleet.store().table().stepClock(seconds(-600));
 
         for (int eviction = 0; eviction < 4; eviction++) {
             runFor(5);
-            yard.operator().evict(survivor.name());
+            fleet.operator().evict(survivor.name());
         }
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(10);
@@ -195,7 +196,7 @@ class FoundBySeedsTest extends Incident {
         survivor.pause(seconds(40));
         runFor(4);
         allBut(survivor).forEach(Machine::powerOff);
-        yard.store().shelf().stepClock(seconds(-600));
+        fleet.store().table().stepClock(seconds(-600));
         runFor(36);
         long before = count(Event.WARDEN_ON_DUTY);
 
@@ -205,7 +206,7 @@ class FoundBySeedsTest extends Incident {
     @Test
     void aJoinerThatNeverHearsOfItsAdmissionLosesWhatItWasGiven() {
         open(3, 0, 12, Settings.DEFAULT);
-        BoxMachine joiner = yard.addBox(owner().pool(), 3);
+        BoxMachine joiner = fleet.addBox(owner().pool(), 3);
         runUntil(() -> lifeOf(joiner) != null);
         joiner.uplink().delayReplies("get roster", LOST, FOR_GOOD);
         runUntil(() -> isMember(lifeOf(joiner)));
@@ -222,10 +223,10 @@ class FoundBySeedsTest extends Incident {
     @Test
     void aJoinerThatDiedUnadmittedIsNotAdmittedOnItsSuccessorsBeat() {
         open(3, 0);
-        yard.boxes().forEach(box -> box.uplink().cut(seconds(50)));
-        BoxMachine joiner = yard.addBox(owner().pool(), 1);
+        fleet.boxes().forEach(box -> box.uplink().cut(seconds(50)));
+        BoxMachine joiner = fleet.addBox(owner().pool(), 1);
         runUntil(() -> lifeOf(joiner) != null);
-        Life life = lifeOf(joiner);
+        IncarnationHistory life = lifeOf(joiner);
         joiner.powerOff();
         runUntil(life::isSealed);
         runFor(5);
@@ -234,16 +235,17 @@ class FoundBySeedsTest extends Incident {
         runFor(10);
 
         assertThat(isMember(life)).isFalse();
-        assertThat(ledger.roster().departure(life.incarnation())).isNull();
+        assertThat(history.roster().departure(life.incarnation())).isNull();
     }
 
     @Test
     void anAgentWhoseNameADeadTwinHoldsStillSealsTheOthers() {
         open(3, 0);
         BoxMachine survivor = wardens().getLast();
-        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
         survivor.pause(seconds(40));
-        BoxMachine twin = yard.addTwin(survivor);
+        BoxMachine twin = fleet.addTwin(survivor);
         runUntil(() -> lifeOf(twin) != null);
 
         allBut(survivor).forEach(Machine::powerOff);
@@ -255,13 +257,13 @@ class FoundBySeedsTest extends Incident {
     @Test
     void anAgentThatIsWaitingForItsNameWatchesTheOthersMeanwhile() {
         open(4, 0, 4, lease(20));
-        List<Life> dead = yard.boxes().stream().map(this::lifeOf).toList();
-        yard.boxes().forEach(Machine::powerOff);
+        List<IncarnationHistory> dead = fleet.boxes().stream().map(this::lifeOf).toList();
+        fleet.boxes().forEach(Machine::powerOff);
         runFor(10);
 
-        yard.boxes().getFirst().start();
+        fleet.boxes().getFirst().start();
         runFor(0.5);
-        yard.store().shelf().stepClock(seconds(60)); // So that no beat can be dated.
+        fleet.store().table().stepClock(seconds(60)); // So that no beat can be dated.
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(27);
     }
@@ -273,20 +275,20 @@ class FoundBySeedsTest extends Incident {
         BoxMachine survivor = bystanders().getFirst();
         List<BoxMachine> others =
                 allBut(looper).stream().filter(box -> box != survivor).toList();
-        List<Life> dead = others.stream().map(this::lifeOf).toList();
-        yard.store().throttle(9, seconds(30));
+        List<IncarnationHistory> dead = others.stream().map(this::lifeOf).toList();
+        fleet.store().throttle(9, seconds(30));
         runFor(30);
         survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every election.
 
         others.forEach(Machine::powerOff);
-        yard.store().shelf().stepClock(seconds(60)); // So that no beat can be dated.
+        fleet.store().table().stepClock(seconds(60)); // So that no beat can be dated.
         for (int crash = 0; crash < 7; crash++) {
             looper.kill();
             looper.start();
             runFor(5);
         }
 
-        assertThat(dead).allMatch(Life::isSealed);
+        assertThat(dead).allMatch(IncarnationHistory::isSealed);
     }
 
     @Test
@@ -296,14 +298,14 @@ class FoundBySeedsTest extends Incident {
         BoxMachine box = bystanders().getFirst();
         box.suspend(seconds(60));
         runFor(30);
-        yard.store().shelf().stepClock(seconds(-7));
+        fleet.store().table().stepClock(seconds(-7));
         runFor(40);
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         runUntilItHasBeaten(box);
 
         box.uplink().cut(seconds(2.6));
         wardens().forEach(Machine::powerOff); // So that the next warden reads a beat that it has not watched.
-        yard.store().shelf().stepClock(seconds(7));
+        fleet.store().table().stepClock(seconds(7));
         runFor(20);
 
         assertThat(life.isSealed()).isFalse();
@@ -312,11 +314,11 @@ class FoundBySeedsTest extends Incident {
     @Test
     void aJoinerThatWasSealedUnadmittedIsNotAdmittedSecondsLater() {
         open(3, 0);
-        yard.boxes().forEach(box -> box.uplink().delayRequests("put roster", FOR_GOOD, seconds(10)));
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("put roster", FOR_GOOD, seconds(10)));
         runFor(7); // Each warden is now waiting for its pulse.
-        BoxMachine joiner = yard.addBox(owner().pool(), 1);
+        BoxMachine joiner = fleet.addBox(owner().pool(), 1);
         runUntil(() -> lifeOf(joiner) != null);
-        Life life = lifeOf(joiner);
+        IncarnationHistory life = lifeOf(joiner);
         joiner.uplink().delayRequests("put roster", FOR_GOOD, seconds(3));
         runFor(1.5);
         joiner.kill();
@@ -325,7 +327,7 @@ class FoundBySeedsTest extends Incident {
         joiner.start();
         runFor(10);
 
-        assertThat(ledger.roster().departure(life.incarnation())).isNull();
+        assertThat(history.roster().departure(life.incarnation())).isNull();
         assertThat(isMember(life)).isFalse();
     }
 
@@ -333,9 +335,10 @@ class FoundBySeedsTest extends Incident {
     void aThrottleThatIsOverDoesNotSlowTheGrace() {
         open(4, 0, 4, lease(20));
         BoxMachine survivor = wardens().getFirst();
-        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
         allBut(survivor).forEach(Machine::powerOff);
-        yard.store().throttle(1, seconds(25));
+        fleet.store().throttle(1, seconds(25));
         runFor(2);
         survivor.uplink().delayRequests("put beats/", FOR_GOOD, seconds(30));
         runFor(30);
@@ -346,13 +349,13 @@ class FoundBySeedsTest extends Incident {
     @Test
     void aFirstBeatThatLandsAfterTheRosterHasForgottenItsDeathAdmitsNobody() {
         open(3, 0);
-        BoxMachine joiner = yard.addBox("dc", 1);
+        BoxMachine joiner = fleet.addBox("dc", 1);
         joiner.uplink().delayRequests("put beats/", seconds(160), seconds(0.6));
         runFor(5);
-        Life life = lifeOf(joiner);
+        IncarnationHistory life = lifeOf(joiner);
         joiner.kill();
         List<BoxMachine> crowd =
-                Stream.generate(() -> yard.addBox("dc", 1)).limit(260).toList();
+                Stream.generate(() -> fleet.addBox("dc", 1)).limit(260).toList();
         runFor(10);
         crowd.forEach(Machine::kill);
 

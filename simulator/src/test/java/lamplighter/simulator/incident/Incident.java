@@ -16,36 +16,36 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.placement.Wardens;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.Spans;
+import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.Checker;
-import lamplighter.simulator.check.Ledger;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.check.Recovers;
 import lamplighter.simulator.fleet.Answer;
-import lamplighter.simulator.fleet.Blueprint;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.ModelApps;
-import lamplighter.simulator.fleet.Yard;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.kernel.World;
-import lamplighter.simulator.store.Mishap;
-import lamplighter.simulator.store.Oddity;
+import lamplighter.simulator.store.RequestFault;
+import lamplighter.simulator.store.StoreQuirk;
 
 /**
  * The stage of a scripted incident: a settled fleet, on a store that has no mishaps but the script's. Every checker
  * watches throughout. Run with {@code -Dtrace} to see what happens.
  */
 abstract class Incident {
-    static final String SHOP = Yard.hostname(0);
+    static final String SHOP = SimulatedFleet.hostname(0);
     static final Settings WITNESSED = Settings.DEFAULT.withWitness(true);
     static final Duration FOR_GOOD = Duration.ofDays(1);
 
     /** As a delay, longer than the client waits. */
     static final Duration LOST = Duration.ofSeconds(15);
 
-    Yard yard;
-    Ledger ledger;
+    SimulatedFleet fleet;
+    BucketHistory history;
 
     static Duration seconds(double seconds) {
         return Spans.ofSeconds(seconds);
@@ -61,30 +61,31 @@ abstract class Incident {
     }
 
     void open(int boxes, int edges, int hostnames, Settings settings) {
-        build(boxes, edges, hostnames, settings, EnumSet.allOf(Oddity.class));
-        yard.open();
+        build(boxes, edges, hostnames, settings, EnumSet.allOf(StoreQuirk.class));
+        fleet.open();
         runFor(20);
         everythingIsServed();
     }
 
     /** An empty bucket, and no machine running yet. */
-    void build(int boxes, int edges, int hostnames, Settings settings, Set<Oddity> oddities) {
+    void build(int boxes, int edges, int hostnames, Settings settings, Set<StoreQuirk> quirks) {
         var world = new World(7, System.getProperty("trace") == null ? null : System.out::println);
-        yard = new Yard(world, Blueprint.of(boxes, edges, hostnames, CatalogHead.MAX_SLOTS, settings, oddities));
-        ledger = Checker.installAll(yard);
-        for (Mishap mishap : Mishap.values()) {
-            yard.store().suffer(mishap, -mishap.referenceShare(), FOR_GOOD);
+        fleet = new SimulatedFleet(
+                world, FleetSpec.of(boxes, edges, hostnames, CatalogHead.MAX_SLOTS, settings, quirks));
+        history = Checker.installAll(fleet);
+        for (RequestFault requestFault : RequestFault.values()) {
+            fleet.store().suffer(requestFault, -requestFault.referenceShare(), FOR_GOOD);
         }
     }
 
     void runFor(double seconds) {
-        yard.runFor(seconds(seconds));
+        fleet.runFor(seconds(seconds));
     }
 
     /** Returns the seconds that it took. */
     double runUntil(BooleanSupplier condition) {
-        long began = yard.world().now();
-        assertThat(yard.runUntil(condition, ofMinutes(2)))
+        long began = fleet.world().now();
+        assertThat(fleet.runUntil(condition, ofMinutes(2)))
                 .as("it came about within two minutes")
                 .isTrue();
         return secondsSince(began);
@@ -96,34 +97,34 @@ abstract class Incident {
     }
 
     void everythingIsServed() {
-        new Recovers(yard, ledger).within(seconds(60));
+        new Recovers(fleet, history).within(seconds(60));
     }
 
     double secondsSince(long time) {
-        return (double) (yard.world().now() - time) / Timeline.SECOND;
+        return (double) (fleet.world().now() - time) / Timeline.SECOND;
     }
 
     long count(Enum<?> kind) {
-        return yard.world().counters().of(kind);
+        return fleet.world().counters().of(kind);
     }
 
     Binding shop() {
-        return ledger.binding(ledger.catalog().row(SHOP).slot());
+        return history.binding(history.catalog().row(SHOP).slot());
     }
 
     long shopsCount() {
-        return ModelApps.countIn(shop().states().get(ledger.catalog().row(SHOP).app()));
+        return ModelApps.countIn(shop().states().get(history.catalog().row(SHOP).app()));
     }
 
     /** Of {@link #SHOP}; null while it is released. */
     BoxMachine owner() {
-        Life life = ledger.ownerIn(shop());
+        IncarnationHistory life = history.ownerIn(shop());
         return life == null ? null : life.agent().machine();
     }
 
     /** Of {@link #SHOP}; null while it has none. */
     BoxMachine heir() {
-        Member heir = ledger.roster().heir(shop().slot());
+        Member heir = history.roster().heir(shop().slot());
         return heir == null ? null : machineOf(heir);
     }
 
@@ -132,25 +133,25 @@ abstract class Incident {
     }
 
     List<BoxMachine> wardens() {
-        return Wardens.of(ledger.roster()).stream().map(this::machineOf).toList();
+        return Wardens.of(history.roster()).stream().map(this::machineOf).toList();
     }
 
     List<BoxMachine> allBut(BoxMachine box) {
-        return yard.boxes().stream().filter(other -> other != box).toList();
+        return fleet.boxes().stream().filter(other -> other != box).toList();
     }
 
     List<BoxMachine> bystanders() {
-        var boxes = new ArrayList<>(yard.boxes());
+        var boxes = new ArrayList<>(fleet.boxes());
         boxes.removeAll(wardens());
         return boxes;
     }
 
-    Life lifeOf(BoxMachine box) {
-        return ledger.life(box.agent().apps().incarnation());
+    IncarnationHistory lifeOf(BoxMachine box) {
+        return history.life(box.agent().apps().incarnation());
     }
 
-    boolean isMember(Life life) {
-        return ledger.roster().members().stream()
+    boolean isMember(IncarnationHistory life) {
+        return history.roster().members().stream()
                 .anyMatch(member -> member.incarnation().equals(life.incarnation()));
     }
 
@@ -166,7 +167,7 @@ abstract class Incident {
     }
 
     EdgeMachine edge() {
-        return yard.edges().getFirst();
+        return fleet.edges().getFirst();
     }
 
     CompletableFuture<Answer> send(boolean write) {
@@ -189,6 +190,6 @@ abstract class Incident {
     }
 
     private BoxMachine machineOf(Member member) {
-        return yard.agentWithKey(member.profile().key()).machine();
+        return fleet.agentWithKey(member.profile().key()).machine();
     }
 }

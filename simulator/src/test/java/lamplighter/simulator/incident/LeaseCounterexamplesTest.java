@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.ownership.Tenure;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.api.DisplayName;
@@ -21,7 +21,7 @@ class LeaseCounterexamplesTest extends Incident {
         box.uplink().cut(FOR_GOOD);
         edge().process().trap(("send " + box.name())::equals, () -> {
             box.slowLinks(seconds(0), seconds(2.5), seconds(0.001));
-            yard.world().timeline().after(seconds(0.001), () -> box.isolate(FOR_GOOD));
+            fleet.world().timeline().after(seconds(0.001), () -> box.isolate(FOR_GOOD));
         });
 
         assertThat(runUntil(() -> !serves(box))).isLessThan(4);
@@ -33,7 +33,7 @@ class LeaseCounterexamplesTest extends Incident {
     void vouchesForANewTermDoNotReviveABeatThatNamesTheOldOne() {
         open(5, 1, 1, WITNESSED);
         BoxMachine box = owner();
-        yard.boxes().forEach(each -> each.uplink().delayRequests("put beats/", FOR_GOOD, seconds(12)));
+        fleet.boxes().forEach(each -> each.uplink().delayRequests("put beats/", FOR_GOOD, seconds(12)));
 
         box.isolate(seconds(4));
         runFor(10);
@@ -51,7 +51,7 @@ class LeaseCounterexamplesTest extends Incident {
         open(8, 1, 8, lease(20));
         BoxMachine box = deafToItsBeats();
 
-        complete(yard.operator().set("witness=on", old -> old.withWitness(true)));
+        complete(fleet.operator().set("witness=on", old -> old.withWitness(true)));
         runUntil(() -> lifeOf(box).lastBeat().witness() != null);
         box.isolate(FOR_GOOD);
 
@@ -65,7 +65,7 @@ class LeaseCounterexamplesTest extends Incident {
         open(8, 0, 8, lease(20));
         BoxMachine box = deafToItsBeats();
 
-        complete(yard.operator().set("lease=2s", old -> old.withLeaseMillis(2000)));
+        complete(fleet.operator().set("lease=2s", old -> old.withLeaseMillis(2000)));
         runUntil(() -> lifeOf(box).lastBeat().leaseMillis() == 2000);
 
         assertThat(runUntil(() -> !serves(box))).isLessThan(2);
@@ -76,7 +76,7 @@ class LeaseCounterexamplesTest extends Incident {
     void aRestartedWitnessNeitherVouchesNorWithdrawsForItsPredecessor() {
         open(5, 1, 1, WITNESSED);
         BoxMachine box = owner();
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         box.uplink().delayRequests("put beats/", FOR_GOOD, FOR_GOOD);
 
         edge().kill();
@@ -92,7 +92,7 @@ class LeaseCounterexamplesTest extends Incident {
     void aHealthyBoxThatLosesItsWitnessWhileItsBeatStallsIsSealedButHasStopped() {
         open(5, 1, 1, WITNESSED);
         BoxMachine box = owner();
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
 
         box.isolate(seconds(7));
         box.uplink().cut(seconds(7));
@@ -107,10 +107,10 @@ class LeaseCounterexamplesTest extends Incident {
     void evictionWaitsOutTheLeaseOfABoxThatCannotHearOfIt() {
         open(5, 0);
         BoxMachine box = owner();
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         box.uplink().cut(FOR_GOOD);
 
-        var evict = yard.operator().evict(box.name());
+        var evict = fleet.operator().evict(box.name());
         runFor(4);
         assertThat(serves(box)).isTrue();
         assertThat(life.isSealed()).isFalse();
@@ -125,7 +125,7 @@ class LeaseCounterexamplesTest extends Incident {
         open(5, 0);
         owner().uplink().cut(seconds(5));
 
-        yard.store().shelf().stepClock(seconds(600));
+        fleet.store().table().stepClock(seconds(600));
         runFor(30);
 
         assertThat(count(Event.SEALED)).isZero();
@@ -136,7 +136,7 @@ class LeaseCounterexamplesTest extends Incident {
     void aSealedBoxWhoseClockStoodStillThinksThatItServesButCommitsNothing() {
         open(4, 1);
         BoxMachine sleeper = owner();
-        Life life = lifeOf(sleeper);
+        IncarnationHistory life = lifeOf(sleeper);
         assertThat(post()).isInstanceOf(Answer.Served.class);
         long saved = shopsCount();
 
@@ -188,7 +188,7 @@ class LeaseCounterexamplesTest extends Incident {
         open(12, 0, 12, Settings.DEFAULT);
 
         for (BoxMachine box : bystanders()) {
-            Life life = lifeOf(box);
+            IncarnationHistory life = lifeOf(box);
             box.uplink().cut(FOR_GOOD);
             runUntil(life::isSealed);
             assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(8);
@@ -214,10 +214,10 @@ class LeaseCounterexamplesTest extends Incident {
     void aWitnessedSealAlsoNeedsABeatOlderThanTheShortLease() {
         open(5, 1, 1, WITNESSED);
         BoxMachine box = owner();
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         box.process().trap(("put beats/" + box.name())::equals, () -> {
             box.uplink().delayRequests("put beats/", seconds(3), seconds(0.001));
-            yard.world().timeline().after(seconds(0.001), box::powerOff);
+            fleet.world().timeline().after(seconds(0.001), box::powerOff);
         });
 
         runUntil(life::isSealed);
@@ -230,7 +230,7 @@ class LeaseCounterexamplesTest extends Incident {
     void aWitnessedFleetServesThroughAnOutageOfTwelveSeconds() {
         open(5, 2, 10, WITNESSED);
 
-        yard.store().goAway(seconds(12), true);
+        fleet.store().goAway(seconds(12), true);
         runFor(11);
         assertThat(get()).isInstanceOf(Answer.Served.class);
         runFor(20);

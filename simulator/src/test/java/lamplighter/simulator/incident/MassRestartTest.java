@@ -24,8 +24,8 @@ class MassRestartTest extends Incident {
         settle(Settings.DEFAULT);
         brownOut();
 
-        for (BoxMachine box : yard.boxes()) {
-            box.terminate(() -> yard.world().timeline().after(seconds(2), box::start));
+        for (BoxMachine box : fleet.boxes()) {
+            box.terminate(() -> fleet.world().timeline().after(seconds(2), box::start));
             runFor(10.0 / BOXES);
         }
         long most = 0;
@@ -51,35 +51,35 @@ class MassRestartTest extends Incident {
     @Test
     void aSlowListingDoesNotPileOrphansOnAFewBoxes() {
         settle(lease(2));
-        yard.boxes().forEach(box -> box.uplink().delayReplies("get beats/", seconds(4), FOR_GOOD));
+        fleet.boxes().forEach(box -> box.uplink().delayReplies("get beats/", seconds(4), FOR_GOOD));
         bystanders().subList(0, 30).forEach(Machine::kill);
         runFor(2);
-        yard.boxes().forEach(box -> box.uplink().delayReplies("list ", seconds(4), FOR_GOOD));
-        runUntil(() -> ledger.roster().members().size() == BOXES - 30);
+        fleet.boxes().forEach(box -> box.uplink().delayReplies("list ", seconds(4), FOR_GOOD));
+        runUntil(() -> history.roster().members().size() == BOXES - 30);
 
         assertThat(fullest()).isLessThan(SLOTS / (BOXES - 30) + 4);
     }
 
     private void settle(Settings settings) {
         build(BOXES, 0, SLOTS, settings.withBudget(BUDGET), Set.of());
-        yard.open();
+        fleet.open();
         runFor(50);
     }
 
     private void brownOut() {
-        yard.store().slow(seconds(0.5), FOR_GOOD);
-        yard.store().throttle(BUDGET / 3, FOR_GOOD);
+        fleet.store().slow(seconds(0.5), FOR_GOOD);
+        fleet.store().throttle(BUDGET / 3, FOR_GOOD);
         runFor(10);
     }
 
     private long unowned() {
         return IntStream.range(0, SLOTS)
-                .filter(slot -> ledger.binding(slot).owner() == null)
+                .filter(slot -> history.binding(slot).owner() == null)
                 .count();
     }
 
     private long fullest() {
-        Roster roster = ledger.roster();
+        Roster roster = history.roster();
         return IntStream.range(0, SLOTS)
                 .boxed()
                 .collect(Collectors.groupingBy(roster::heirNumber, Collectors.counting()))

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import lamplighter.protocol.Event;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class OutageTest extends Incident {
     @Test
     void aBeatThatKeepsBeingRefusedLandsSoonAfterTheThrottleEnds() {
         open(40, 0);
-        yard.store().throttle(1, seconds(1.5));
+        fleet.store().throttle(1, seconds(1.5));
         runFor(1.9);
 
         assertThat(bystanders().stream()
@@ -32,9 +32,10 @@ class OutageTest extends Incident {
         open(8, 0, 8, lease(20));
         runFor(40);
         BoxMachine survivor = bystanders().getFirst();
-        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
 
-        yard.store().goAway(seconds(60), true);
+        fleet.store().goAway(seconds(60), true);
         allBut(survivor).forEach(Machine::powerOff);
         runFor(60);
 
@@ -49,7 +50,8 @@ class OutageTest extends Incident {
         open(8, 0, 8, lease(20));
         runFor(60);
         BoxMachine survivor = bystanders().getFirst();
-        List<Life> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
         allBut(survivor).forEach(Machine::powerOff);
         runFor(1);
 
@@ -72,7 +74,7 @@ class OutageTest extends Incident {
         runFor(60);
         BoxMachine survivor = bystanders().getFirst();
         List<BoxMachine> rest = bystanders().stream().skip(1).toList();
-        List<Life> dead = rest.stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead = rest.stream().map(this::lifeOf).toList();
         wardens().forEach(Machine::powerOff);
         runFor(pausedAfter);
 
@@ -90,14 +92,14 @@ class OutageTest extends Incident {
         runFor(40);
         BoxMachine survivor = bystanders().getFirst();
         BoxMachine cutOff = bystanders().getLast();
-        Life life = lifeOf(cutOff);
+        IncarnationHistory life = lifeOf(cutOff);
         survivor.uplink().cut(seconds(30));
-        yard.store().shelf().stepClock(seconds(-25));
+        fleet.store().table().stepClock(seconds(-25));
         runFor(24);
         runUntilItHasBeaten(cutOff);
 
         allBut(survivor).forEach(box -> box.uplink().cut(FOR_GOOD));
-        yard.store().shelf().stepClock(seconds(25));
+        fleet.store().table().stepClock(seconds(25));
         runUntil(() -> !isMember(life));
 
         assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(20);
@@ -109,12 +111,12 @@ class OutageTest extends Incident {
         open(30, 0, 120, lease(8));
         List<BoxMachine> slow = bystanders();
         BoxMachine dead = slow.removeLast();
-        Life life = lifeOf(dead);
+        IncarnationHistory life = lifeOf(dead);
         for (int i = 0; i < slow.size(); i++) {
             slow.get(i).uplink().cut(seconds(13 + 5.0 * i / slow.size()));
         }
 
-        yard.store().goAway(seconds(13), true);
+        fleet.store().goAway(seconds(13), true);
         dead.powerOff();
         runFor(13);
 
@@ -127,7 +129,7 @@ class OutageTest extends Incident {
     void everyBoxServesAgainWithinASecondAndAHalf() {
         open(30, 1, 120, lease(8));
 
-        yard.store().goAway(seconds(30), true);
+        fleet.store().goAway(seconds(30), true);
         runFor(30);
 
         assertThat(runUntil(() -> count(Event.RESUMED) == 30)).isLessThan(1.5);
@@ -137,15 +139,15 @@ class OutageTest extends Incident {
     void aJoinerThatDiedBeforeAnOutageIsNotAdmittedAfterIt() {
         open(4, 0);
         wardens().forEach(warden -> warden.uplink().cut(seconds(3)));
-        long epoch = ledger.roster().epoch();
-        BoxMachine joiner = yard.addBox("dc", 1);
+        long epoch = history.roster().epoch();
+        BoxMachine joiner = fleet.addBox("dc", 1);
         runFor(1);
 
         joiner.powerOff();
-        yard.store().goAway(seconds(40), true);
+        fleet.store().goAway(seconds(40), true);
         runFor(70);
 
         assertThat(count(Event.SEALED)).isOne();
-        assertThat(ledger.roster().epoch()).isEqualTo(epoch);
+        assertThat(history.roster().epoch()).isEqualTo(epoch);
     }
 }

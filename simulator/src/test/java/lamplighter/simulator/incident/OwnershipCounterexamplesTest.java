@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.operator.Assignment;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.api.DisplayName;
@@ -21,13 +21,13 @@ class OwnershipCounterexamplesTest extends Incident {
         wardens().getFirst().uplink().delayReplies("list ", seconds(8), seconds(40));
         runFor(1);
 
-        BoxMachine newcomer = yard.addBox("dc", 1);
+        BoxMachine newcomer = fleet.addBox("dc", 1);
         runUntil(() -> lifeOf(newcomer) != null && isMember(lifeOf(newcomer)));
-        Life life = lifeOf(newcomer);
+        IncarnationHistory life = lifeOf(newcomer);
         runFor(60);
 
         assertThat(isMember(life)).isTrue();
-        assertThat(ledger.roster().departures()).isEmpty();
+        assertThat(history.roster().departures()).isEmpty();
     }
 
     @Test
@@ -36,9 +36,9 @@ class OwnershipCounterexamplesTest extends Incident {
         open(5, 0);
         BoxMachine slow = wardens().getFirst();
         slow.uplink().delayReplies("get beats/", seconds(8), seconds(20));
-        BoxMachine mayfly = yard.addBox("dc", 1);
+        BoxMachine mayfly = fleet.addBox("dc", 1);
         runUntil(() -> lifeOf(mayfly) != null && isMember(lifeOf(mayfly)));
-        Life life = lifeOf(mayfly);
+        IncarnationHistory life = lifeOf(mayfly);
         slow.uplink().delayReplies("list ", LOST, seconds(20));
 
         mayfly.kill();
@@ -47,7 +47,7 @@ class OwnershipCounterexamplesTest extends Incident {
                 .isLessThan(5);
         runFor(30);
 
-        assertThat(ledger.roster().admissions()).isEqualTo(6);
+        assertThat(history.roster().admissions()).isEqualTo(6);
     }
 
     @Test
@@ -65,7 +65,7 @@ class OwnershipCounterexamplesTest extends Incident {
         assertThat(guard.isAlive()).as("the guard has done its work").isFalse();
         assertThat(count(Event.SEALED_SELF)).isZero();
         assertThat(lifeOf(box).isSealed()).isFalse();
-        assertThat(ledger.roster().departures()).hasSize(1);
+        assertThat(history.roster().departures()).hasSize(1);
     }
 
     @Test
@@ -73,10 +73,10 @@ class OwnershipCounterexamplesTest extends Incident {
     void aTwinWaitsForTheSealOfANamesakeThatIsCutOff() {
         open(4, 0);
         BoxMachine original = owner();
-        Life life = lifeOf(original);
+        IncarnationHistory life = lifeOf(original);
         original.uplink().cut(FOR_GOOD);
 
-        BoxMachine twin = yard.addTwin(original);
+        BoxMachine twin = fleet.addTwin(original);
         runUntil(() -> lifeOf(twin) != null);
 
         assertThat(life.isSealed()).isTrue();
@@ -93,12 +93,12 @@ class OwnershipCounterexamplesTest extends Incident {
         dead.kill();
         runUntil(() -> heir() != null && heir() != dead);
         BoxMachine stale = heir();
-        runUntil(() -> stale.agent().box().roster().epoch() == ledger.roster().epoch());
+        runUntil(() -> stale.agent().box().roster().epoch() == history.roster().epoch());
         stale.uplink().delayRequests("get roster", FOR_GOOD, seconds(30));
         stale.uplink().delayRequests("put roster", FOR_GOOD, seconds(30));
 
-        BoxMachine newcomer = yard.addBox("dc", 1);
-        elders.forEach(box -> yard.operator().drain(box.name()));
+        BoxMachine newcomer = fleet.addBox("dc", 1);
+        elders.forEach(box -> fleet.operator().drain(box.name()));
         assertThat(runUntil(() -> owner() == newcomer))
                 .as("before the stale read")
                 .isLessThan(8);
@@ -115,11 +115,11 @@ class OwnershipCounterexamplesTest extends Incident {
         open(2, 0);
         BoxMachine box = owner();
         box.uplink().delayRequests("put apps/", seconds(25), seconds(25));
-        yard.operator().drain(box.name());
+        fleet.operator().drain(box.name());
         runUntil(() -> !serves(box));
 
-        complete(yard.operator().undrain(box.name()));
-        yard.operator().drain(allBut(box).getFirst().name()); // Now it is the heir again, and its release seems lost.
+        complete(fleet.operator().undrain(box.name()));
+        fleet.operator().drain(allBut(box).getFirst().name()); // Now it is the heir again, and its release seems lost.
         runFor(20);
         assertThat(heir()).isSameAs(box);
         assertThat(shop().generation()).isEqualTo(1);
@@ -151,7 +151,7 @@ class OwnershipCounterexamplesTest extends Incident {
     void aHandoverToABoxThatNeverHearsOfItEndsWithAnother() {
         open(5, 0);
         BoxMachine giver = owner();
-        yard.operator().drain(giver.name());
+        fleet.operator().drain(giver.name());
         runUntil(() -> heir() != giver);
         BoxMachine successor = heir();
 
@@ -171,7 +171,7 @@ class OwnershipCounterexamplesTest extends Incident {
         BoxMachine giver = owner();
         giver.uplink().delayRequests("put apps/", seconds(6), FOR_GOOD);
 
-        yard.operator().drain(giver.name());
+        fleet.operator().drain(giver.name());
 
         assertThat(runUntilShopLeaves(giver)).isBetween(6.0, 12.0);
         assertThat(count(Event.CLAIM_BLOCKED)).isPositive();
@@ -188,7 +188,7 @@ class OwnershipCounterexamplesTest extends Incident {
         BoxMachine claimant = heir();
         runFor(1.5);
 
-        yard.operator().drain(claimant.name());
+        fleet.operator().drain(claimant.name());
         runUntil(() -> heir() != claimant);
         allBut(claimant).forEach(box -> box.uplink().delayRequests("get apps/", seconds(9), seconds(9)));
         runUntil(() -> owner() == claimant);
@@ -218,7 +218,7 @@ class OwnershipCounterexamplesTest extends Incident {
         open(3, 1);
         post();
         BoxMachine box = owner();
-        Life life = lifeOf(box);
+        IncarnationHistory life = lifeOf(box);
         int slot = shop().slot();
         runUntilItHasBeaten(box);
         edge().uplink().delayRequests("get roster", FOR_GOOD, seconds(21));
@@ -229,8 +229,8 @@ class OwnershipCounterexamplesTest extends Incident {
         box.uplink().delayRequests("get apps/", seconds(0.8), seconds(15.5));
         box.suspend(seconds(15));
         runUntil(() -> !isMember(life));
-        complete(yard.operator().deleteApp(SHOP));
-        complete(yard.operator().add(List.of(new Assignment("new.example", SHOP)), false));
+        complete(fleet.operator().deleteApp(SHOP));
+        complete(fleet.operator().add(List.of(new Assignment("new.example", SHOP)), false));
         runUntil(() -> !box.isPaused());
         var answers = new ArrayList<Answer>();
 
@@ -243,6 +243,6 @@ class OwnershipCounterexamplesTest extends Incident {
                 .contains(new Answer.Failed("the app could not commit"))
                 .noneMatch(answer ->
                         answer instanceof Answer.Served served && served.route().generation() == 1);
-        runUntil(() -> ledger.binding(slot).order() == null);
+        runUntil(() -> history.binding(slot).order() == null);
     }
 }

@@ -7,7 +7,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Assignment;
-import lamplighter.simulator.check.Life;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.store.Load;
@@ -41,14 +41,14 @@ class PeerFailuresTest extends Incident {
         open(30, 2, 120, Settings.DEFAULT);
         long claims = count(Event.CLAIMED);
 
-        yard.store().goAway(seconds(300), true);
-        yard.store().throttle(60, seconds(360)); // Less than the fleet asks for when it is quiet.
+        fleet.store().goAway(seconds(300), true);
+        fleet.store().throttle(60, seconds(360)); // Less than the fleet asks for when it is quiet.
         runFor(299);
-        assertThat(yard.boxes()).noneMatch(this::serves);
+        assertThat(fleet.boxes()).noneMatch(this::serves);
         runFor(31);
 
         assertThat(count(Load.THROTTLED)).isPositive();
-        assertThat(yard.boxes()).allMatch(this::serves);
+        assertThat(fleet.boxes()).allMatch(this::serves);
         assertThat(count(Event.CLAIMED)).isEqualTo(claims);
     }
 
@@ -57,9 +57,9 @@ class PeerFailuresTest extends Incident {
         open(5, 1);
         runUntilItHasBeaten(owner());
 
-        yard.store().goAway(seconds(2.5), true);
+        fleet.store().goAway(seconds(2.5), true);
         runFor(2.6);
-        yard.store().goAway(seconds(2), false);
+        fleet.store().goAway(seconds(2), false);
         runFor(30);
 
         assertThat(count(Event.LAPSED)).isZero();
@@ -93,8 +93,8 @@ class PeerFailuresTest extends Incident {
         runFor(1);
         stale.powerOff();
 
-        complete(yard.operator().deleteApp(SHOP));
-        complete(yard.operator().add(List.of(new Assignment(SHOP, null)), false));
+        complete(fleet.operator().deleteApp(SHOP));
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, null)), false));
         runFor(45); // The old owner's commit arrives.
 
         assertThat(shopsCount()).isZero();
@@ -106,7 +106,7 @@ class PeerFailuresTest extends Incident {
         open(3, 1);
         BoxMachine original = owner();
 
-        BoxMachine twin = yard.addTwin(original);
+        BoxMachine twin = fleet.addTwin(original);
         runFor(60);
         assertThat(count(Event.NAME_TAKEN)).isEqualTo(1);
         assertThat(serves(twin)).isFalse();
@@ -170,7 +170,7 @@ class PeerFailuresTest extends Incident {
         BoxMachine stubborn = owner();
         stubborn.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
 
-        complete(yard.operator().evict(stubborn.name()));
+        complete(fleet.operator().evict(stubborn.name()));
 
         assertThat(owner()).isNotNull().isNotSameAs(stubborn);
     }
@@ -213,7 +213,7 @@ class PeerFailuresTest extends Incident {
     void aBoxThatShutsDownReleasesNothingWhileItsAppWorks() {
         open(3, 1);
         BoxMachine leaving = owner();
-        Life life = lifeOf(leaving);
+        IncarnationHistory life = lifeOf(leaving);
         leaving.uplink().delayRequests("put apps/", seconds(9), seconds(9)); // Longer than the lease.
         var slow = send(true);
         runFor(0.6);

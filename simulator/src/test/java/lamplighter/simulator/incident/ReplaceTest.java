@@ -17,7 +17,7 @@ class ReplaceTest extends Incident {
         var answers = new ArrayList<CompletableFuture<Answer>>();
 
         for (int move = 0; move < 10; move++) {
-            yard.operator().add(List.of(new Assignment(SHOP, "app-" + move)), true);
+            fleet.operator().add(List.of(new Assignment(SHOP, "app-" + move)), true);
             for (int request = 0; request < 50; request++) {
                 answers.add(send(false));
                 runFor(0.1);

@@ -35,7 +35,7 @@ class SleptThroughRecoveryTest extends Incident {
 
         sleepThroughRecoveryOf(Map.of());
 
-        assertThat(ledger.binding(0).states()).containsKey(SHOP);
+        assertThat(history.binding(0).states()).containsKey(SHOP);
         assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
     }
 
@@ -62,7 +62,7 @@ class SleptThroughRecoveryTest extends Incident {
         long before = shopsCount();
         allBut(sleeper).forEach(BoxMachine::powerOff);
 
-        sleepThroughRecoveryOf(yard.store().shelf().backup());
+        sleepThroughRecoveryOf(fleet.store().table().backup());
 
         assertThat(shopsCount()).isGreaterThan(before);
         assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
@@ -72,67 +72,67 @@ class SleptThroughRecoveryTest extends Incident {
     @Test
     void norWhenTheStoresClockStepsBackByTheLengthOfTheSleep() {
         long saved = count(Tenure.Commit.SAVED);
-        yard.world()
+        fleet.world()
                 .timeline()
-                .after(seconds(SLEEP - 1), () -> yard.store().shelf().stepClock(seconds(-SLEEP)));
+                .after(seconds(SLEEP - 1), () -> fleet.store().table().stepClock(seconds(-SLEEP)));
 
         sleepThroughRecoveryOf(Map.of());
 
-        assertThat(ledger.binding(0).states()).containsKey(SHOP);
+        assertThat(history.binding(0).states()).containsKey(SHOP);
         assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
     }
 
     @Test
     void aCommitThatLandsBetweenTheLossAndTheRecoveryIsKeptButNotConfirmed() {
         sleeper.uplink().delayRequests("get roster", seconds(2), seconds(2));
-        yard.store().shelf().restore(Map.of());
+        fleet.store().table().restore(Map.of());
         long saved = count(Tenure.Commit.SAVED);
         post();
-        Binding remade = ledger.binding(0);
+        Binding remade = history.binding(0);
 
         recover();
         assertThat(count(Tenure.Commit.SAVED)).isEqualTo(saved);
-        complete(yard.operator().add(List.of(new Assignment(SHOP, SHOP)), false));
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, SHOP)), false));
 
         assertThat(shop().states().get(SHOP)).isEqualTo(remade.states().get(SHOP));
     }
 
     @Test
     void aJoinerThatSleptThroughItsSealComesBackAsANewIncarnation() {
-        BoxMachine joiner = yard.addBox(sleeper.pool(), 1);
+        BoxMachine joiner = fleet.addBox(sleeper.pool(), 1);
         joiner.start();
-        while (ledger.roster().named(joiner.name()) == null) {
+        while (history.roster().named(joiner.name()) == null) {
             runFor(0.001);
         }
-        String sealed = ledger.roster().named(joiner.name()).incarnation();
+        String sealed = history.roster().named(joiner.name()).incarnation();
         joiner.suspend(seconds(100));
-        runUntil(() -> ledger.roster().named(joiner.name()) == null);
-        yard.store().shelf().restore(Map.of());
+        runUntil(() -> history.roster().named(joiner.name()) == null);
+        fleet.store().table().restore(Map.of());
         recover();
 
-        runUntil(() -> ledger.roster().named(joiner.name()) != null);
+        runUntil(() -> history.roster().named(joiner.name()) != null);
 
-        assertThat(ledger.roster().named(joiner.name()).incarnation()).isNotEqualTo(sealed);
+        assertThat(history.roster().named(joiner.name()).incarnation()).isNotEqualTo(sealed);
     }
 
     private void sleepThroughRecoveryOf(Map<String, StoredObject> disk) {
-        long began = yard.world().now();
+        long began = fleet.world().now();
         sleeper.suspend(seconds(SLEEP));
         sleeper.uplink().delayRequests("get roster", seconds(1), seconds(SLEEP + 1));
         sleeper.uplink().delayRequests("put beats/", seconds(1), seconds(SLEEP + 1));
-        yard.store().shelf().restore(disk);
+        fleet.store().table().restore(disk);
         recover();
         runFor(SLEEP + 10 - secondsSince(began));
     }
 
     private void recover() {
-        yard.operator().recover(_ -> {});
-        runUntil(() -> !yard.operator().isRecovering());
+        fleet.operator().recover(_ -> {});
+        runUntil(() -> !fleet.operator().isRecovering());
     }
 
     private void addShopAndExpectNoState() {
-        complete(yard.operator().add(List.of(new Assignment(SHOP, null)), false));
-        assertThat(ledger.binding(0).states()).isEmpty();
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, null)), false));
+        assertThat(history.binding(0).states()).isEmpty();
         everythingIsServed();
     }
 }

@@ -35,8 +35,8 @@ public final class Injector {
         return maxRps == 0 || throttle.admit(maxRps, System.nanoTime());
     }
 
-    public Fate draw(Kind kind, Client client) {
-        return Fate.draw(faults, kind, client, ThreadLocalRandom.current());
+    public PlannedFaults draw(Kind kind, Client client) {
+        return PlannedFaults.draw(faults, kind, client, ThreadLocalRandom.current());
     }
 
     /** Starts a conditional write, unless it overlaps another and is picked to get 409. */

@@ -30,11 +30,13 @@ class ProfileTest {
 
     @Test
     void mishapsComeAtTheirShares() {
-        List<Fate> fates = draw(Faults.REFERENCE, Kind.PUT, 500_000);
+        List<PlannedFaults> fates = draw(Faults.REFERENCE, Kind.PUT, 500_000);
 
-        assertThat(fates).filteredOn(fate -> fate.mishap() == Fate.Mishap.ERROR).hasSizeBetween(420, 580);
         assertThat(fates)
-                .filteredOn(fate -> fate.mishap() == Fate.Mishap.LOST_REPLY)
+                .filteredOn(fate -> fate.requestFault() == PlannedFaults.Mishap.ERROR)
+                .hasSizeBetween(420, 580);
+        assertThat(fates)
+                .filteredOn(fate -> fate.requestFault() == PlannedFaults.Mishap.LOST_REPLY)
                 .hasSizeBetween(420, 580);
         assertThat(fates).filteredOn(fate -> !fate.takesEffect()).hasSizeBetween(420, 580);
         assertThat(fates)
@@ -45,7 +47,8 @@ class ProfileTest {
 
     @Test
     void withoutAProfileNothingHappens() {
-        assertThat(draw(Faults.NONE, Kind.LIST, 10_000)).containsOnly(new Fate(0, 0, 0, Fate.Mishap.NONE, true));
+        assertThat(draw(Faults.NONE, Kind.LIST, 10_000))
+                .containsOnly(new PlannedFaults(0, 0, 0, PlannedFaults.Mishap.NONE, true));
     }
 
     @Test
@@ -62,9 +65,9 @@ class ProfileTest {
                 .isBetween(29_999L, 30_000L);
     }
 
-    private static List<Fate> draw(Faults faults, Kind kind, int count) {
+    private static List<PlannedFaults> draw(Faults faults, Kind kind, int count) {
         var random = new SplittableRandom(1);
-        return Stream.generate(() -> Fate.draw(faults, kind, new Client("box", "a"), random))
+        return Stream.generate(() -> PlannedFaults.draw(faults, kind, new Client("box", "a"), random))
                 .limit(count)
                 .toList();
     }

@@ -57,7 +57,7 @@ final class Attempt {
     }
 
     void start() {
-        loop.lender().borrow(this);
+        loop.acquirer().borrow(this);
     }
 
     void send(Outbound connection) {
@@ -201,11 +201,11 @@ final class Attempt {
         Outbound connection = outbound;
         outbound = null;
         if (connection != null && reusable && upload.hasEnded() && connection.isOpen()) {
-            loop.lender().giveBack(connection);
+            loop.acquirer().giveBack(connection);
         } else if (connection != null) {
             connection.close();
         } else {
-            loop.lender().forget(this);
+            loop.acquirer().forget(this);
         }
     }
 }

@@ -6,7 +6,7 @@ public interface Handler {
     /** A well-formed head has arrived. Forward or answer the exchange, now or later. */
     void handle(Exchange exchange);
 
-    default Tally tally() {
-        return Tally.UNSEEN;
+    default AnswerCounter tally() {
+        return AnswerCounter.UNSEEN;
     }
 }

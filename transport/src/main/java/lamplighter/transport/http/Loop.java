@@ -24,7 +24,7 @@ final class Loop {
     private final Handler handler;
     private final @Nullable MutualTls toBoxes;
     private final Pool pool;
-    private final Lender lender;
+    private final ConnectionAcquirer acquirer;
     private final Set<Inbound> inbounds = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final Future<?> sweeper;
@@ -36,7 +36,7 @@ final class Loop {
         this.handler = handler;
         this.toBoxes = toBoxes;
         pool = new Pool(limits.upstreamIdle());
-        lender = new Lender(this, pool, descriptors);
+        acquirer = new ConnectionAcquirer(this, pool, descriptors);
         sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -116,7 +116,7 @@ final class Loop {
     private void sweep() {
         long now = System.nanoTime();
         pool.closeStale(now);
-        lender.shareRoom();
+        acquirer.shareRoom();
         List.copyOf(inbounds).forEach(inbound -> inbound.checkTimeouts(now));
     }
 
@@ -129,8 +129,8 @@ final class Loop {
         return draining;
     }
 
-    Lender lender() {
-        return lender;
+    ConnectionAcquirer acquirer() {
+        return acquirer;
     }
 
     void execute(Runnable task) {

@@ -70,7 +70,7 @@ public final class Relay implements AutoCloseable {
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES));
         var port = Listening.open(server, address, HostPort.of(address).toString(), channel -> {
             descriptors.accepted(channel);
-            loopOf(channel).lender().makeRoom(0);
+            loopOf(channel).acquirer().makeRoom(0);
             if (descriptors.isOverflowing()) {
                 Sockets.closeNow(channel);
             } else {

@@ -86,7 +86,7 @@ public final class Sockets {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .disableResolver()
-                .handler(new Quiet())
+                .handler(new DiscardingHandler())
                 .connect(address);
         closeUnlessDelivered(connecting.channel(), result);
         var _ = connecting.addListener(_ -> {

@@ -1,0 +1,76 @@
+package lamplighter.box.apps;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+
+import java.util.function.Supplier;
+import lamplighter.protocol.box.Gate;
+import lamplighter.protocol.catalog.AppName;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.transport.http.AnswerCounter;
+import lamplighter.transport.http.Answers;
+import lamplighter.transport.http.Envelope;
+import lamplighter.transport.http.Exchange;
+import lamplighter.transport.http.Handler;
+
+/**
+ * Where every request from an edge comes in. It reaches an app only if the gate admits it (rule 12), and only if there
+ * is room: a box sheds load rather than run out of memory, and no one app gets more than half of the room.
+ */
+public final class RequestGate implements Handler {
+    private final Supplier<Gate> gate;
+    private final HostedApps apps;
+    private final HeldReplies held;
+    private final AppMetrics metrics;
+    private final int maxRequests;
+    private int inFlight;
+
+    public RequestGate(Supplier<Gate> gate, HostedApps apps, Scheduler traffic, AppMetrics metrics, int maxRequests) {
+        this.gate = gate;
+        this.apps = apps;
+        this.held = new HeldReplies(traffic);
+        this.metrics = metrics;
+        this.maxRequests = maxRequests;
+    }
+
+    @Override
+    public void handle(Exchange exchange) {
+        Envelope route = exchange.envelope();
+        if (route == null || !AppName.isValid(route.app())) {
+            exchange.refuse(BAD_REQUEST, Answers.BAD_REQUEST, "The request names no app.");
+            return;
+        }
+        switch (gate.get().admit(route.slot(), route.generation(), route.catalogVersion())) {
+            case Gate.Admitted(Tenure tenure) -> enter(exchange, tenure, route.app());
+            case Gate.Refused(Refusal refusal) -> turnAway(exchange, refusal.text());
+        }
+    }
+
+    private void enter(Exchange exchange, Tenure tenure, String app) {
+        // A handover that begins after this check reaches this thread only once the request has been counted.
+        if (!tenure.isOpen() || apps.isHalted()) {
+            turnAway(exchange, Refusal.MOVING.text());
+            return;
+        }
+        SlotApps slotApps = apps.slotApps(tenure);
+        if (inFlight >= maxRequests || slotApps.requestsFor(app) >= Math.ceilDiv(maxRequests, 2)) {
+            turnAway(exchange, Answers.OVERLOADED);
+            return;
+        }
+        var visit = new AdmittedRequest(exchange, gate.get(), tenure, held);
+        metrics.admitted(++inFlight);
+        visit.whenEnded(() -> metrics.ended(--inFlight));
+        slotApps.serve(app, visit);
+    }
+
+    private static void turnAway(Exchange exchange, String reason) {
+        exchange.refuse(SERVICE_UNAVAILABLE, reason, "The box refused the request: " + reason + ".");
+    }
+
+    @Override
+    public AnswerCounter tally() {
+        return metrics.tally();
+    }
+}

@@ -1,0 +1,108 @@
+package lamplighter.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.protocol.Json;
+import lamplighter.store.Store;
+
+/**
+ * The run from which the launcher makes its start-up cache: a store, a box, an edge and the everyday commands, in one
+ * JVM on loopback. What it loads here, every later process maps from one shared file. Its argument is a scratch directory.
+ */
+final class AotTrainingRun {
+    private static final String HOSTNAME = "rehearsal.example";
+    private static final int LONGEST_SECONDS = 60;
+
+    private final Path scratch;
+    private final List<String> bucket;
+
+    private AotTrainingRun(Path scratch, Store store) {
+        this.scratch = scratch;
+        bucket = List.of("--bucket=s3://rehearsal", "--endpoint=" + store.endpoint());
+    }
+
+    static void main(String[] arguments) throws IOException, InterruptedException {
+        Thread.ofPlatform().daemon().start(AotTrainingRun::giveUpInTheEnd);
+        Path scratch = Path.of(arguments[0]);
+        var store = Store.start(
+                scratch.resolve("store"), System.getenv("AWS_ACCESS_KEY_ID"), System.getenv("AWS_SECRET_ACCESS_KEY"));
+        new AotTrainingRun(scratch, store).perform();
+        System.exit(0);
+    }
+
+    /** Part of a rehearsal still makes a useful cache. */
+    private static void giveUpInTheEnd() {
+        try {
+            Thread.sleep(LONGEST_SECONDS * 1000L);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        System.exit(0);
+    }
+
+    private void perform() throws IOException, InterruptedException {
+        run("init");
+        run(
+                "hosts import",
+                Files.writeString(scratch.resolve("hosts"), HOSTNAME).toString());
+
+        int boxAdmin = freePort();
+        int edge = freePort();
+        List<String> box = line(
+                "box --name=box --pool=pool --demo-app --listen=" + freePort() + " --admin=" + boxAdmin,
+                "--data=" + scratch.resolve("box"));
+        String group = Files.write(scratch.resolve("boxes"), Json.encode(box)).toString();
+        List<String> edgeLine = line("edge --name=edge --pool=pool --admin=0 --listen=" + edge);
+        Thread.ofPlatform().daemon().start(() -> Main.run("box-group", group));
+        Thread.ofPlatform().daemon().start(() -> Main.run(edgeLine.toArray(String[]::new)));
+        while (!succeeds(edge, "POST /")) {
+            Thread.sleep(100);
+        }
+
+        for (String path : List.of("/readyz", "/metrics", "/v1/members", "/v1/hostnames")) {
+            succeeds(boxAdmin, "GET " + path);
+        }
+        for (String command : List.of("status", "boxes", "hosts list", "hosts show " + HOSTNAME, "cluster show")) {
+            run(command);
+            run(command, "--json");
+        }
+        Main.run("--help");
+        // Its input is empty, which it takes for an agent that died before it had joined.
+        run("guard --name=other --identity=rehearsal");
+    }
+
+    private void run(String words, String... more) {
+        Main.run(line(words, more).toArray(String[]::new));
+    }
+
+    private List<String> line(String words, String... more) {
+        List<String> line = new ArrayList<>(List.of(words.split(" ", -1)));
+        line.addAll(List.of(more));
+        line.addAll(bucket);
+        return line;
+    }
+
+    private static int freePort() throws IOException {
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+
+    private static boolean succeeds(int port, String request) {
+        String head = request + " HTTP/1.1\r\nHost: " + HOSTNAME + "\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8).startsWith("HTTP/1.1 200");
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package lamplighter.protocol.box;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Debouncer;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.link.Link;
+import lamplighter.protocol.link.LinkListener;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.ownership.Holding;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/** The edges linked to one incarnation. It gives each its word: how long the lease runs, and which slots it holds. */
+final class EdgeSessions {
+    /** What the audience needs from its incarnation. */
+    interface Speaker {
+        LocalTick leaseUntil();
+
+        long epoch();
+
+        Collection<Holding> holdings();
+
+        @Nullable
+        Holding holding(int slot);
+
+        void heard(String edge, ToBox message);
+    }
+
+    private static final Duration GATHER = Duration.ofMillis(2);
+    /** An edge asks for the word every few seconds, so one that has been quiet for this long is gone. */
+    private static final Duration EDGE_SILENT = Duration.ofSeconds(12);
+    /** A smaller extension of the lease is not worth a message. */
+    private static final Duration WORTH_TELLING = Duration.ofSeconds(1);
+
+    private final Scope scope;
+    private final Context context;
+    private final String incarnation;
+    private final Speaker speaker;
+    private final Debouncer flush;
+    private final Set<Session> sessions = new LinkedHashSet<>();
+    private LocalTick toldUntil = LocalTick.LONG_AGO;
+    private LocalTick lastHeard;
+    private LocalTick heardSince;
+
+    EdgeSessions(Scope scope, String incarnation, Speaker speaker) {
+        this.scope = scope;
+        this.context = scope.context();
+        this.incarnation = incarnation;
+        this.speaker = speaker;
+        flush = new Debouncer(context, GATHER, this::flush);
+        lastHeard = context.now();
+        heardSince = lastHeard;
+    }
+
+    LinkListener<ToBox> accept(Link<ToEdge> link) {
+        var session = new Session(link);
+        sessions.add(session);
+        return session;
+    }
+
+    List<ToBox.Hello> edges() {
+        return sessions.stream()
+                .filter(session -> !session.isSilent())
+                .map(session -> session.hello)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    boolean isDeserted() {
+        return context.elapsed(lastHeard, EDGE_SILENT);
+    }
+
+    /** Whether edges have been reaching this box for long enough to have reached every other that they can. */
+    boolean isLongAttended() {
+        return !context.elapsed(lastHeard, Spans.times(EDGE_SILENT, 0.6))
+                && !edges().isEmpty()
+                && context.elapsed(heardSince, EDGE_SILENT);
+    }
+
+    void send(String edge, ToEdge message) {
+        sessions.stream()
+                .filter(session -> session.hello != null && session.hello.edge().equals(edge))
+                .forEach(session -> session.link.send(message));
+    }
+
+    void slotChanged(int slot) {
+        sessions.forEach(session -> session.changed.add(slot));
+        tellAll();
+    }
+
+    void leaseChanged() {
+        LocalTick until = speaker.leaseUntil();
+        Duration worthTelling =
+                Spans.min(WORTH_TELLING, until.leftAt(context.now()).dividedBy(3));
+        if (until.isBefore(toldUntil) || !until.isBefore(toldUntil.plus(worthTelling))) {
+            tellAll();
+        }
+    }
+
+    void tellAll() {
+        toldUntil = speaker.leaseUntil();
+        sessions.forEach(session -> session.owed = true);
+        flush.request();
+    }
+
+    /** Gives a last word, and hangs up. */
+    void dismiss() {
+        tellAll();
+        flush();
+        List.copyOf(sessions).forEach(Session::hangUp);
+    }
+
+    private void flush() {
+        for (Session session : List.copyOf(sessions)) {
+            if (session.isSilent()) {
+                session.hangUp();
+            } else if (session.owed && session.hint != 0) {
+                session.giveWord();
+            }
+        }
+    }
+
+    private final class Session implements LinkListener<ToBox> {
+        final Link<ToEdge> link;
+        final Set<Integer> changed = new TreeSet<>();
+        ToBox.@Nullable Hello hello;
+        long hint;
+        LocalTick hintAt = context.now();
+        boolean owed;
+
+        Session(Link<ToEdge> link) {
+            this.link = link;
+            speaker.holdings().forEach(holding -> changed.add(holding.slot()));
+        }
+
+        @Override
+        public void received(ToBox message) {
+            if (sessions.contains(this)) {
+                scope.whileOpen(() -> handle(message)).run();
+            }
+        }
+
+        @Override
+        public void closed() {
+            sessions.remove(this);
+        }
+
+        boolean isSilent() {
+            return context.elapsed(hintAt, EDGE_SILENT);
+        }
+
+        void hangUp() {
+            sessions.remove(this);
+            link.close();
+        }
+
+        private void handle(ToBox message) {
+            if (message instanceof ToBox.Hello greeting
+                    && greeting.incarnation().equals(incarnation)) {
+                hello = greeting;
+            } else if (hello == null) {
+                hangUp();
+            } else {
+                if (message instanceof ToBox.Hint asked) {
+                    heardSince = isDeserted() ? context.now() : heardSince;
+                    hint = asked.serial();
+                    hintAt = context.now();
+                    lastHeard = hintAt;
+                    owed = true;
+                    flush.request();
+                }
+                speaker.heard(hello.edge(), message);
+            }
+        }
+
+        void giveWord() {
+            var held = new ArrayList<ToEdge.Held>();
+            var dropped = new ArrayList<Integer>();
+            for (int slot : changed) {
+                Holding holding = speaker.holding(slot);
+                if (holding == null) {
+                    dropped.add(slot);
+                } else {
+                    held.add(new ToEdge.Held(slot, holding.generation(), holding.catalog(), !holding.isOpen()));
+                }
+            }
+            changed.clear();
+            owed = false;
+            LocalTick until = speaker.leaseUntil();
+            long leaseMillis = context.now().isBefore(until)
+                    ? Timings.surely(until.since(hintAt)).toMillis()
+                    : 0;
+            link.send(new ToEdge.Word(hint, leaseMillis, speaker.epoch(), held, dropped));
+        }
+    }
+}

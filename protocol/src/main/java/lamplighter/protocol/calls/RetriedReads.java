@@ -1,0 +1,65 @@
+package lamplighter.protocol.calls;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets, lists and deletes that are retried until the bucket answers, so the reply is never a {@link Failure}. A caller
+ * that will not wait for ever cancels, and finds the cause in {@link Climate#lastFailure}.
+ */
+public final class RetriedReads {
+    private RetriedReads() {}
+
+    public static Scheduler.Timer get(Context context, String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        return HedgedRetry.first(context, attempt -> context.bucket().get(key, known, attempt), reply);
+    }
+
+    /**
+     * As {@link #get}, for a read with a deadline. A throttle refuses at random, so with back-off one node in a large
+     * fleet always waits many times as long as the rest. The few that are refused twice send copies this far apart.
+     */
+    public static Scheduler.Timer insisting(
+            Context context, String key, @Nullable ETag known, Duration gap, Consumer<GetResult> reply) {
+        return HedgedRetry.first(context, gap, attempt -> context.bucket().get(key, known, attempt), reply);
+    }
+
+    /** The object, or null if there is none. */
+    public static Scheduler.Timer object(Context context, String key, Consumer<GetResult.@Nullable Found> reply) {
+        return get(context, key, null, result -> reply.accept(result instanceof GetResult.Found found ? found : null));
+    }
+
+    /** Hands over each page as it arrives. The last has no continuation. */
+    public static Scheduler.Timer list(Context context, String prefix, Consumer<ListResult.Page> pages) {
+        Scheduler.Timer[] current = {Scheduler.Timer.NONE};
+        listFrom(context, prefix, null, pages, current);
+        return () -> current[0].cancel();
+    }
+
+    public static Scheduler.Timer delete(Context context, String key, Runnable done) {
+        return HedgedRetry.<DeleteResult>first(
+                context, attempt -> context.bucket().delete(key, attempt), _ -> done.run());
+    }
+
+    private static void listFrom(
+            Context context,
+            String prefix,
+            @Nullable String from,
+            Consumer<ListResult.Page> pages,
+            Scheduler.Timer[] current) {
+        current[0] = HedgedRetry.<ListResult>first(
+                context, attempt -> context.bucket().list(prefix, from, attempt), result -> {
+                    var page = (ListResult.Page) result;
+                    if (page.continuation() != null) {
+                        listFrom(context, prefix, page.continuation(), pages, current);
+                    }
+                    pages.accept(page);
+                });
+    }
+}

@@ -1,0 +1,111 @@
+package lamplighter.protocol.link;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ReadModifyWrite;
+import lamplighter.protocol.link.EdgeDirectory.Listing;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets an edge a place in the {@link EdgeDirectory}, but never that of another edge that is running.
+ *
+ * <p>An edge that stops stays listed, so places must be reused. Once half are taken, each running edge keeps a date
+ * beside its name fresh, and a full directory gives away only a place whose date is stale. A smaller one costs no writes.
+ */
+public final class EdgeRegistration {
+    private static final int MOST_EDGES = 256;
+    private static final int DATED_FROM = MOST_EDGES / 2;
+    private static final Duration REDATE_AFTER = Duration.ofMinutes(2);
+    private static final Duration STALE_AFTER = Duration.ofMinutes(5);
+
+    /** Why an edge got no place, and what to do about it. */
+    public static final String FULL =
+            "the fleet has %d edges, which is the limit; stop one, and this edge takes its place within %d minutes"
+                    .formatted(MOST_EDGES, STALE_AFTER.toMinutes() + 1);
+
+    private final Context context;
+    private final EdgeProfile edge;
+    private boolean full;
+
+    private EdgeRegistration(Context context, EdgeProfile edge) {
+        this.context = context;
+        this.edge = edge;
+    }
+
+    /**
+     * Publishes the edge's key in place of any other under its name. An edge keeps its place by calling this every
+     * minute or so.
+     *
+     * @param listed learns whether it has a place
+     */
+    public static void renew(Context context, EdgeProfile edge, Consumer<Boolean> listed) {
+        var enrolment = new EdgeRegistration(context, edge);
+        ReadModifyWrite.start(context, EdgeDirectory.KEY, enrolment::over, _ -> listed.accept(!enrolment.full));
+    }
+
+    private Optional<Write> over(GetResult.@Nullable Found found) {
+        full = false;
+        if (found == null) {
+            return Optional.of(new Write(EdgeDirectory.KEY, null, encode(List.of(edge), Map.of())));
+        }
+        Listing stored = Listing.in(found);
+        StoreTime now = found.now();
+        var edges = new ArrayList<>(stored.edges());
+        if (!edges.contains(edge)) {
+            edges.removeIf(other -> other.name().equals(edge.name()));
+            full = edges.size() >= MOST_EDGES && !dropOneStale(edges, stored, now);
+            if (full) {
+                return Optional.empty();
+            }
+            edges.add(edge);
+        } else if (edges.size() < DATED_FROM || isDatedWithin(REDATE_AFTER, edge, stored, now)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Write(EdgeDirectory.KEY, found.tag(), encode(edges, dates(edges, stored, now))));
+    }
+
+    private static boolean dropOneStale(List<EdgeProfile> edges, Listing stored, StoreTime now) {
+        return edges.stream()
+                .filter(other -> !isDatedWithin(STALE_AFTER, other, stored, now))
+                .findFirst()
+                .map(edges::remove)
+                .orElse(false);
+    }
+
+    /**
+     * Edges with no date are taken to be running, since they have had no cause to write one. Not so in a directory that
+     * an earlier release has filled, where that would shut out every newcomer for minutes.
+     */
+    private Map<String, StoreTime> dates(List<EdgeProfile> edges, Listing stored, StoreTime now) {
+        var dates = new TreeMap<String, StoreTime>();
+        if (edges.size() >= DATED_FROM) {
+            for (EdgeProfile other : edges) {
+                StoreTime date = other.equals(edge) ? now : stored.seen().get(other.name());
+                if (date != null || stored.edges().size() < MOST_EDGES) {
+                    dates.put(other.name(), date == null ? now : date);
+                }
+            }
+        }
+        return dates;
+    }
+
+    /** A date from the future is as bad as an old one: the store's clock has stepped back. */
+    private static boolean isDatedWithin(Duration age, EdgeProfile edge, Listing stored, StoreTime now) {
+        StoreTime date = stored.seen().get(edge.name());
+        return date != null && now.since(date).abs().compareTo(age) < 0;
+    }
+
+    private byte[] encode(List<EdgeProfile> edges, Map<String, StoreTime> dates) {
+        return Json.encode(new Listing(context.uniqueId(), edges, dates));
+    }
+}

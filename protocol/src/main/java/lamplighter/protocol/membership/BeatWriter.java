@@ -1,0 +1,267 @@
+package lamplighter.protocol.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.calls.HedgedRetry;
+import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one incarnation's beats, each conditional on the last (rule 5), and knows what they allow (rule 7).
+ *
+ * <p>A resend is a new beat on the same condition, so that the one which lands after an outage is young enough to
+ * serve on. At most one of them lands, and which one settles them all. Until then the box obeys each.
+ */
+public final class BeatWriter implements BucketContact {
+    /** What the heart needs from its incarnation. */
+    public interface Body {
+        Beat compose(long sequence);
+
+        /** The gap between copies of a beat that the throttle keeps refusing, or null to back off as usual. */
+        @Nullable
+        Duration insistence();
+
+        /** Until when the vouches for that term let the box serve. */
+        LocalTick vouchedUntil(Beat.Witnessed term);
+
+        /** {@link #allowsUntil} may have changed. If a beat is about to be sent, it has not left yet. */
+        void termsChanged();
+
+        /** No beat of this incarnation can land any more. */
+        void stopped(String cause);
+
+        /** The bucket holds an older beat than one that it acknowledged. */
+        void wentBack(String evidence);
+    }
+
+    private record Terms(LocalTick sent, Duration lease, Beat.@Nullable Witnessed witness) {
+        LocalTick until() {
+            return sent.plus(Timings.surely(lease));
+        }
+    }
+
+    private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO, null);
+    private static final Duration WARDENS_PERIOD = Duration.ofSeconds(1);
+    private static final Duration LEAST_GAP = Duration.ofMillis(100);
+    private static final int UNSETTLED_KEPT = 64;
+
+    private final Context context;
+    private final String box;
+    private final String incarnation;
+    private final Body body;
+    private final OutageGrace grace = new OutageGrace();
+    private final LocalTick born;
+
+    private final SupersededBeats strays = new SupersededBeats();
+
+    private @Nullable ETag tag;
+    private long sequence;
+    private long acknowledgedSequence;
+    private long sequenceAtLastLanding;
+    private Terms acknowledged = EXPIRED;
+    private final TreeMap<Long, Terms> unsettled = new TreeMap<>();
+    private @Nullable LocalTick strictestUnsettled;
+    private final Set<Beat.Witnessed> unsettledWitnesses = new LinkedHashSet<>();
+
+    private Scheduler.Timer step = Scheduler.Timer.NONE;
+    private @Nullable LocalTick roundBegan;
+    private boolean throttled;
+    private boolean reading;
+    /** The first beat to say all that there is to say. */
+    private long firstWithNews;
+
+    private boolean onDuty;
+
+    public BeatWriter(Context context, String box, String incarnation, @Nullable ETag replaces, Body body) {
+        this.context = context;
+        this.box = box;
+        this.incarnation = incarnation;
+        this.tag = replaces;
+        this.body = body;
+        born = context.now();
+    }
+
+    /** Beats as soon as it can, because the beat has something new to say. */
+    public void beatSoon() {
+        firstWithNews = sequence + 1;
+        if (roundBegan == null) {
+            step.cancel();
+            step = context.at(acknowledged.sent().plus(LEAST_GAP), this::beat);
+        }
+    }
+
+    @Override
+    public void onDuty(boolean duty) {
+        onDuty = duty;
+        if (duty) {
+            beatSoon();
+        }
+    }
+
+    @Override
+    public boolean isReady() {
+        return acknowledgedSequence > 0;
+    }
+
+    @Override
+    public OutageGrace grace() {
+        return grace;
+    }
+
+    /** The earliest that anyone may seal this incarnation, whichever of its beats the bucket holds. */
+    public LocalTick allowsUntil() {
+        LocalTick until = strictestUnsettled == null
+                ? acknowledged.until()
+                : acknowledged.until().orEarlier(strictestUnsettled);
+        for (Beat.Witnessed witness : witnesses()) {
+            until = until.orEarlier(body.vouchedUntil(witness));
+        }
+        return until;
+    }
+
+    /** The terms that the acknowledged beat and the unsettled ones name. */
+    public Set<Beat.Witnessed> witnesses() {
+        var all = new LinkedHashSet<>(unsettledWitnesses);
+        if (acknowledged.witness() != null) {
+            all.add(acknowledged.witness());
+        }
+        return all;
+    }
+
+    /** Why the beats allow no more, for the log. */
+    public String trouble() {
+        Failure failure = context.bucketHealth().lastFailure();
+        if (context.now().isBefore(acknowledged.until()) && !witnesses().isEmpty()) {
+            return "its witness stopped vouching before a beat could name another";
+        } else if (roundBegan == null) {
+            return "the agent did not run in time to beat: it was paused or starved";
+        }
+        return "no beat was acknowledged for %s: %s"
+                .formatted(
+                        Spans.text(context.now().since(roundBegan)),
+                        failure == null ? "no reply from the bucket" : failure.reason());
+    }
+
+    private void beat() {
+        roundBegan = roundBegan == null ? context.now() : roundBegan;
+        reading = false;
+        step = HedgedRetry.start(context, HedgedRetry.Urgency.BEAT, body.insistence(), this::send, _ -> {});
+    }
+
+    private void send(Consumer<PutResult> attempt) {
+
+        long sent = ++sequence;
+        Beat beat = body.compose(sent);
+        if (beat.admitted() == 0 && context.elapsed(born.orLater(acknowledged.sent()), Timings.LONGEST_LEASE)) {
+            // It may have been sealed and collected unawares. On a store whose If-Match creates a missing key,
+            // this beat would land and look like a newcomer's. It holds nothing, so starting anew costs nothing.
+            body.stopped("it was silent for a whole lease while joining");
+            return;
+        }
+        var terms = new Terms(context.now(), beat.lease(), beat.witness());
+        unsettled.put(sent, terms);
+        if (unsettled.size() > UNSETTLED_KEPT) {
+            unsettled.pollFirstEntry();
+        }
+        strictestUnsettled = strictestUnsettled == null ? terms.until() : strictestUnsettled.orEarlier(terms.until());
+        if (terms.witness() != null) {
+            unsettledWitnesses.add(terms.witness());
+        }
+        long round = acknowledgedSequence;
+        body.termsChanged();
+        context.bucket().put(beat.replacing(tag), result -> {
+            attempt.accept(result);
+            if (round == acknowledgedSequence) {
+                switch (result) {
+                    case PutResult.Applied applied -> landed(sent, applied.tag());
+                    case PutResult.Refused _ -> readBack();
+                    case Failure failure -> throttled |= failure.kind() == Failure.Kind.THROTTLED;
+                }
+            }
+        });
+    }
+
+    private void readBack() {
+        if (reading) {
+            return;
+        }
+        reading = true;
+        step.cancel();
+        step = RetriedReads.object(context, Beat.key(box), found -> {
+            if (Objects.equals(found == null ? null : found.tag(), tag)) {
+                step = context.after(LEAST_GAP, this::beat);
+            } else if (found == null) {
+                body.stopped("its beat is gone from the bucket");
+            } else {
+                Beat.decode(found.body())
+                        .ifPresentOrElse(beat -> found(beat, found.tag()), () -> body.stopped("its beat is corrupt"));
+            }
+        });
+    }
+
+    private void found(Beat beat, ETag foundTag) {
+        if (!beat.incarnation().equals(incarnation)) {
+            body.stopped("its name has passed to incarnation " + beat.incarnation());
+        } else if (beat.sequence() < acknowledgedSequence && !strays.contains(beat.sequence())) {
+            body.wentBack("the beat of %s went back from number %d to %d"
+                    .formatted(box, acknowledgedSequence, beat.sequence()));
+        } else if (beat.verdict() != null) {
+            body.stopped("it was %s: %s".formatted(beat.state().text(), beat.cause()));
+        } else if (beat.sequence() > sequenceAtLastLanding) {
+            context.report(Event.BEAT_RECOGNISED, "a beat whose reply was lost had landed");
+            landed(beat.sequence(), foundTag);
+        } else {
+            body.stopped("its beat was replaced by a stray copy of an old one");
+        }
+    }
+
+    private void landed(long landed, ETag newTag) {
+        LocalTick now = context.now();
+        grace.beatLanded(
+                requireNonNull(roundBegan),
+                now,
+                throttled || context.bucketHealth().throttledLately(now));
+        step.cancel();
+        tag = newTag;
+        if (acknowledgedSequence == 0) {
+            strays.add(0, landed); // A create can land twice, and a warden's seal of a missing beat is number 0.
+        } else {
+            strays.add(acknowledgedSequence + 1, landed - 1);
+        }
+        boolean hasNews = landed < firstWithNews;
+        acknowledgedSequence = landed;
+        sequenceAtLastLanding = sequence;
+        acknowledged = unsettled.getOrDefault(landed, EXPIRED);
+        unsettled.clear();
+        strictestUnsettled = null;
+        unsettledWitnesses.clear();
+        roundBegan = null;
+        throttled = false;
+        step = context.at(acknowledged.sent().plus(hasNews ? LEAST_GAP : period(now)), this::beat);
+        body.termsChanged();
+    }
+
+    private Duration period(LocalTick now) {
+        Duration usual =
+                Timings.beatPeriod(acknowledged.lease(), context.bucketHealth().throttling(now));
+        // Boxes that resumed together after an outage drift apart again.
+        return Spans.times(
+                onDuty ? Spans.min(usual, WARDENS_PERIOD) : usual,
+                context.random().nextDouble(0.95, 1.05));
+    }
+}

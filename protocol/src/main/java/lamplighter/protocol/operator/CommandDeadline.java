@@ -1,0 +1,111 @@
+package lamplighter.protocol.operator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.InterceptedContext;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A context for work that must not wait for ever. The protocol's calls retry without end, as a box needs; under this
+ * context they fall silent once the work is over, or once the bucket has stayed away or rejected it. A write that was
+ * given up on may still land, but only on the version that it read.
+ */
+final class CommandDeadline extends InterceptedContext {
+    /** A bucket that has never answered is more likely misspelt than down. */
+    private static final Duration FOR_FIRST_ANSWER = Duration.ofSeconds(8);
+
+    private static final Duration FOR_OUTAGE = Duration.ofSeconds(30);
+
+    /** More than one, because the first may only have corrected the clock or renewed the credentials. */
+    private static final int REJECTIONS = 3;
+
+    private final Context outer;
+    private final Consumer<RuntimeException> gaveUp;
+    private @Nullable LocalTick failingSince;
+    private LocalTick answeredAt = LocalTick.LONG_AGO;
+    private LocalTick firstRejectedAt = LocalTick.LONG_AGO;
+    private int rejections;
+    private boolean over;
+
+    /** {@code gaveUp} also gets whatever a task throws, so that an operator's bug cannot end an edge. */
+    CommandDeadline(Context outer, Consumer<RuntimeException> gaveUp) {
+        super(outer);
+        this.outer = outer;
+        this.gaveUp = gaveUp;
+    }
+
+    Context context() {
+        return new Context(this, this, outer.random(), (event, message) -> {
+            // These two come back to the caller as a failure.
+            if (event != Event.BUCKET_REJECTED && event != Event.BUCKET_UNUSABLE) {
+                outer.report(event, message);
+            }
+        });
+    }
+
+    void end() {
+        over = true;
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    @Override
+    protected Runnable wrapTask(Runnable task) {
+        return () -> run(task);
+    }
+
+    @Override
+    protected <R> Consumer<R> wrapReply(Consumer<R> reply) {
+        LocalTick sent = now();
+        return result -> run(() -> {
+            if (result instanceof Failure failure) {
+                judge(failure, sent);
+            } else {
+                answeredAt = now();
+                failingSince = null;
+            }
+            reply.accept(result);
+        });
+    }
+
+    private void judge(Failure failure, LocalTick sent) {
+        if (failure.kind() == Failure.Kind.REJECTED) {
+            rejections++;
+            // Calls sent together fail together, and say no more than one of them.
+            if (rejections == 1) {
+                firstRejectedAt = now();
+            } else if (rejections >= REJECTIONS && firstRejectedAt.isBefore(sent)) {
+                throw new OperatorException(
+                        OperatorException.Kind.UNAVAILABLE, "the bucket rejects our requests: " + failure.reason());
+            }
+        }
+        failingSince = requireNonNullElse(failingSince, sent.orLater(answeredAt));
+        Duration limit = answeredAt.equals(LocalTick.LONG_AGO) ? FOR_FIRST_ANSWER : FOR_OUTAGE;
+        if (outer.elapsed(failingSince, limit)) {
+            throw new OperatorException(
+                    OperatorException.Kind.UNAVAILABLE,
+                    "the bucket has not answered for %d s: %s. It is safe to try again"
+                            .formatted(limit.toSeconds(), failure.reason()));
+        }
+    }
+
+    private void run(Runnable task) {
+        if (over) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            over = true;
+            gaveUp.accept(e);
+        }
+    }
+}

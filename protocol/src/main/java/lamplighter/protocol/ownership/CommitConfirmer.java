@@ -1,0 +1,52 @@
+package lamplighter.protocol.ownership;
+
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.roster.RosterHead;
+
+/**
+ * Decides whether the store's word is enough to confirm a commit (rule 11). Where {@code If-Match} creates a missing key,
+ * it is not: the write may have landed in a bucket that has lost the slot, which only a later read of the roster shows.
+ */
+final class CommitConfirmer {
+    /** It exists only on such a store. */
+    private static final String KEY = RosterHead.SNAPSHOTS + "if-match-creates";
+
+    private static final ETag NO_VERSION = new ETag("0".repeat(32));
+
+    private final Context context;
+    private final RosterFollower follower;
+    private boolean tested;
+    private boolean ifMatchMayCreate = true;
+
+    CommitConfirmer(Context context, RosterFollower follower) {
+        this.context = context;
+        this.follower = follower;
+    }
+
+    /** Runs the task at once, or after a read of the roster. If that shows damage or a recovery, the holding is over first. */
+    void check(ConditionalWrite.Landed landed, Runnable then) {
+        if (ifMatchMayCreate || follower.mayHaveMissedRecovery(landed.now())) {
+            follower.refresh(then);
+        } else {
+            then.run();
+        }
+        if (!tested) {
+            tested = true;
+            testStore();
+        }
+    }
+
+    private void testStore() {
+        ConditionalWrite.start(context, new Write(KEY, NO_VERSION, Json.encode(context.uniqueId())), outcome -> {
+            if (outcome instanceof ConditionalWrite.Lost lost && lost.current() == null) {
+                // An emptied bucket would answer the same, but then this read ends the incarnation.
+                follower.refresh(() -> ifMatchMayCreate = false);
+            }
+        });
+    }
+}

@@ -1,0 +1,42 @@
+package lamplighter.protocol.ownership;
+
+import lamplighter.protocol.Context;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.Scheduler;
+
+/** What the claims and holdings of one incarnation share. */
+interface OwnershipContext {
+    Context context();
+
+    /** Outlives the incarnation, so that a late commit still gets its answer. */
+    Scheduler agentsThread();
+
+    Owner self();
+
+    RosterFollower follower();
+
+    Apps apps();
+
+    MovePacer turns();
+
+    SlotReads reads();
+
+    CommitConfirmer commitConfirmer();
+
+    boolean leaseRunning();
+
+    /** Whether this box is the slot's heir, and is taking slots. */
+    boolean shouldHold(int slot);
+
+    /** The holding has stopped admitting requests. */
+    void closed(Holding holding);
+
+    /** The holding's apps have stopped, and the slot is no longer this box's. */
+    void over(Holding holding);
+
+    default Roster roster() {
+        return follower().roster();
+    }
+}

@@ -1,0 +1,119 @@
+package lamplighter.protocol.warden;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Departure;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what the warden has read into the roster's next members. Only the sealed leave (rule 8). */
+final class MembershipDiff {
+    private static final Duration HEARD_WITHIN = Timings.LONGEST_POLL.plusSeconds(2);
+
+    private final Context context;
+    private final BeatScanner watch;
+
+    MembershipDiff(Context context, BeatScanner watch) {
+        this.context = context;
+        this.watch = watch;
+    }
+
+    Change take(Roster roster) {
+        var left = new ArrayList<Departure>();
+        var joined = new ArrayList<Member>();
+        var states = new TreeMap<Integer, BoxState>();
+        for (ObservedBeat observed : watch.observedBeats()) {
+            ObservedBeat.Read read = observed.read;
+            Beat beat = observed.beat();
+            if (read == null || beat == null) {
+                continue;
+            }
+            Member member = watch.member(observed.box);
+            String death = member == null ? null : causeOfDeath(observed, read, beat, member);
+            if (member != null && death != null) {
+                left.add(new Departure(
+                        member.number(),
+                        member.box(),
+                        member.incarnation(),
+                        roster.epoch() + 1,
+                        watch.storeNow(),
+                        death));
+            }
+            if (beat.signal() != observed.signal) {
+                continue;
+            }
+            if (member != null && death == null) {
+                BoxState state = stateOf(observed, beat, member);
+                if (beat.incarnation().equals(member.incarnation()) && state != member.state()) {
+                    states.put(member.number(), state);
+                }
+            } else if (beat.signal() == Beat.JOINING && !isStale(observed, beat, roster)) {
+                // It was unsealed when read. It may have been admitted, sealed and dropped since, and must not return.
+                if (roster.mayHaveLeftSince(read.epoch(), beat.incarnation())) {
+                    readIfStale(observed, read, roster);
+                } else {
+                    joined.add(new Member(
+                            roster.admissions() + joined.size() + 1,
+                            beat.incarnation(),
+                            roster.epoch() + 1,
+                            beat.profile(),
+                            beat.state()));
+                }
+            }
+        }
+        return Change.ofMembers(left, joined, states);
+    }
+
+    /** A member whose beats still ask to join cannot read the roster, and so will not claim what it is given. */
+    private BoxState stateOf(ObservedBeat observed, Beat beat, Member member) {
+        if (beat.signal() != Beat.JOINING) {
+            return beat.state();
+        }
+        boolean deaf = context.elapsed(observed.signalSince, HEARD_WITHIN)
+                && !context.bucketHealth().throttling(context.now());
+        return deaf ? BoxState.UNWELL : member.state();
+    }
+
+    /** A joiner that is silent already, or a stray beat from long ago or from before {@code recover}, would only be sealed again. */
+    private boolean isStale(ObservedBeat observed, Beat beat, Roster roster) {
+        return requireNonNull(observed.read).at().isBefore(observed.signalSince) // It was sealed, and this is another.
+                || context.elapsed(observed.readSeemsSince(context.now()).orLater(observed.renewedAt), beat.lease())
+                || watch.wasSentLongAgo(beat)
+                || beat.sent().stream().anyMatch(sent -> sent.revision() <= roster.floor());
+    }
+
+    private void readIfStale(ObservedBeat observed, ObservedBeat.Read read, Roster roster) {
+        if (read.epoch() < roster.epoch()) {
+            watch.read(observed);
+        }
+    }
+
+    private @Nullable String causeOfDeath(ObservedBeat observed, ObservedBeat.Read read, Beat beat, Member member) {
+        if (beat.incarnation().equals(member.incarnation())) {
+            return beat.isSealed() ? beat.cause() : null;
+        } else if (beat.follows().contains(member.incarnation())) {
+            boolean saysWhy =
+                    beat.vacated() != null && beat.follows().getFirst().equals(member.incarnation());
+            return saysWhy ? beat.vacated() : "it stopped, and its box started anew";
+        } else if (read.epoch() < member.admitted()) {
+            return null; // The read is older than the member.
+        }
+        // Its beat was deleted under it, and a twin took the name without a seal. It cannot beat, but may still serve.
+        if (!member.asOwner().equals(observed.displaced)) {
+            observed.displaced = member.asOwner();
+            observed.displacedSince = read.at();
+        }
+        return context.elapsed(observed.displacedSince, Timings.LONGEST_LEASE)
+                ? "its beat was lost, and its lease ran out"
+                : null;
+    }
+}

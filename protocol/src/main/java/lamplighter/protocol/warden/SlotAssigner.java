@@ -1,0 +1,80 @@
+package lamplighter.protocol.warden;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.placement.Fitness;
+import lamplighter.protocol.placement.Placement;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which heirs the next epoch names: none while a starting fleet settles, then those needed, then a rebalance. */
+final class SlotAssigner {
+    /** A fleet that is starting gets its first slots once joins have paused for this long, or after the second span. */
+    private static final Duration JOINS_SETTLED = Duration.ofMillis(1500);
+
+    private static final Duration LONGEST_SETTLING = Duration.ofSeconds(15);
+
+    private final Context context;
+    private final BeatScanner watch;
+    private final PendingAssignments pendingAssignments;
+    private final Rebalancer rebalancer;
+    private final BooleanSupplier edgesExist;
+
+    private LocalTick lastJoin;
+    private @Nullable LocalTick settlingSince;
+    private int admissions;
+
+    SlotAssigner(Context context, BeatScanner watch, Roster roster, BooleanSupplier edgesExist) {
+        this.context = context;
+        this.watch = watch;
+        this.edgesExist = edgesExist;
+        pendingAssignments = new PendingAssignments(context, watch);
+        rebalancer = new Rebalancer(context, watch);
+        admissions = roster.admissions();
+        lastJoin = context.now();
+    }
+
+    /** Takes each new epoch, with its moves since the last one taken. */
+    void follow(Roster roster, List<Roster.Move> moves) {
+        pendingAssignments.follow(roster, moves);
+        rebalancer.follow(roster, moves);
+        lastJoin = roster.admissions() == admissions ? lastJoin : context.now();
+        admissions = roster.admissions();
+    }
+
+    /** The heirs to write along with that change of members. Only a leading warden rebalances. */
+    int[] heirs(Roster roster, Change members, boolean leading) {
+        Roster next = members.size() == 0 ? roster : roster.next(members);
+        if (isSettling(next)) {
+            return new int[0];
+        }
+        Timings timings = next.timings();
+        // The first heirs are named from the whole fleet. Boxes that have just come through the throttle beat slowly.
+        Predicate<Member> overdue = member -> !next.isUnplaced() && watch.isOverdue(member, timings);
+        Fitness fitness = Fitness.of(next, overdue, edgesExist.getAsBoolean());
+        int[] heirs = Placement.heirs(next, fitness, pendingAssignments.stranded(next, overdue));
+        rebalancer.note(members);
+        return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
+    }
+
+    /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */
+    private boolean isSettling(Roster next) {
+        if (next.slots() == 0 || !next.isUnplaced()) {
+            return false;
+        }
+        settlingSince = settlingSince == null ? context.now() : settlingSince;
+        boolean joining = next.admissions() != admissions
+                || watch.observedBeats().stream()
+                        .anyMatch(observed -> observed.signal == Beat.JOINING && watch.member(observed.box) == null)
+                || !context.elapsed(lastJoin, JOINS_SETTLED);
+        return joining && !context.elapsed(settlingSince, LONGEST_SETTLING);
+    }
+}

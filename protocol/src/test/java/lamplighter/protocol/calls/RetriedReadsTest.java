@@ -1,0 +1,55 @@
+package lamplighter.protocol.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import lamplighter.protocol.Bench;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.Failure;
+import org.junit.jupiter.api.Test;
+
+class RetriedReadsTest {
+    private static final Failure SLOW_DOWN = new Failure(Failure.Kind.THROTTLED, "503 SlowDown");
+
+    private final Bench bench = new Bench(1);
+    private final Context context = bench.context("box");
+
+    @Test
+    void aThrottledReadInsistsAndThenBacksOff() {
+        bench.failWith(SLOW_DOWN);
+        insist();
+
+        assertThat(callsIn(3)).isGreaterThanOrEqualTo(12);
+        assertThat(callsIn(10)).isLessThanOrEqualTo(11);
+    }
+
+    @Test
+    void aNodeThatIsRefusedMostCallsDoesNotInsist() {
+        bench.failWith(SLOW_DOWN);
+        var earlier = RetriedReads.object(context, "other", _ -> {});
+        callsIn(30);
+        earlier.cancel();
+
+        insist();
+
+        assertThat(callsIn(3)).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void anOutageIsNoCauseToInsist() {
+        bench.failWith(new Failure(Failure.Kind.UNAVAILABLE, "connection refused"));
+        insist();
+
+        assertThat(callsIn(3)).isLessThanOrEqualTo(8);
+    }
+
+    private void insist() {
+        RetriedReads.insisting(context, "key", null, Duration.ofMillis(250), _ -> {});
+    }
+
+    private int callsIn(int seconds) {
+        bench.takeCalls();
+        bench.runFor(Duration.ofSeconds(seconds));
+        return bench.takeCalls().size();
+    }
+}

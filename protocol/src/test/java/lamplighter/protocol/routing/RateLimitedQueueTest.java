@@ -1,0 +1,28 @@
+package lamplighter.protocol.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Bench;
+import org.junit.jupiter.api.Test;
+
+class RateLimitedQueueTest {
+    @Test
+    void aFewAreCalledAtOnceAndTheRestInTurnOnceEach() {
+        var bench = new Bench(1);
+        var called = new ArrayList<Integer>();
+        var trickle = new RateLimitedQueue<Integer>(bench.context("edge"), () -> 1000, called::add);
+
+        IntStream.range(0, 2000).forEach(trickle::add);
+        assertThat(called).hasSizeBetween(30, 100);
+
+        bench.runFor(Duration.ofSeconds(1));
+        assertThat(called).hasSizeBetween(1000, 1100);
+
+        trickle.add(1500);
+        bench.runFor(Duration.ofSeconds(2));
+        assertThat(called).isEqualTo(IntStream.range(0, 2000).boxed().toList());
+    }
+}

@@ -1,0 +1,191 @@
+package lamplighter.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.Observer;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.ObjectTable;
+import lamplighter.simulator.store.StoredObject;
+import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
+
+/** The truth that checkers judge by: what the bucket holds, followed write by write. It asks no node for its opinion. */
+public final class BucketHistory implements ObjectTable.Watcher, Observer {
+    private final SimulatedFleet fleet;
+    private final List<History> readers = new ArrayList<>();
+    private final Map<String, IncarnationHistory> lives = new HashMap<>();
+    private final Map<Agent, Long> firstBeats = new HashMap<>();
+    private final Map<String, Beat> beats = new HashMap<>();
+    private final List<@Nullable Binding> bindings = new ArrayList<>();
+    private final TrueCatalog catalog;
+    private Roster roster = Roster.EMPTY;
+    private boolean damaged;
+    private boolean rosterDamaged;
+    private boolean recovering;
+    private long recoveredAt;
+
+    BucketHistory(SimulatedFleet fleet) {
+        this.fleet = fleet;
+        this.catalog = new TrueCatalog(fleet);
+    }
+
+    public void tell(History reader) {
+        readers.add(reader);
+    }
+
+    public Roster roster() {
+        return roster;
+    }
+
+    public TrueCatalog catalog() {
+        return catalog;
+    }
+
+    public @Nullable IncarnationHistory life(@Nullable String incarnation) {
+        return lives.get(incarnation);
+    }
+
+    /** When the agent became a live box; in the future if it is still waiting for its name. */
+    long firstBeatOf(Agent agent) {
+        return firstBeats.getOrDefault(agent, Long.MAX_VALUE / 2);
+    }
+
+    public @Nullable Binding binding(int slot) {
+        return slot < bindings.size() ? bindings.get(slot) : null;
+    }
+
+    /** The incarnation that the slot's binding names, dead or alive. */
+    public @Nullable IncarnationHistory owner(int slot) {
+        Binding binding = binding(slot);
+        return binding == null ? null : ownerIn(binding);
+    }
+
+    public @Nullable IncarnationHistory ownerIn(Binding binding) {
+        return binding.owner() == null ? null : life(binding.owner().incarnation());
+    }
+
+    /** From any damage until {@code recover} has succeeded. What the bucket holds meanwhile proves nothing. */
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    /** Since when nothing has excused the fleet from serving; in the future while something does. */
+    long soundSince() {
+        return damaged || recovering ? Long.MAX_VALUE / 2 : recoveredAt;
+    }
+
+    @Override
+    public void recovering(boolean done) {
+        recovering = !done;
+        if (done) {
+            recoveredAt = fleet.world().now();
+            damaged = false;
+            catalog.reread();
+        }
+    }
+
+    @Override
+    public void written(Uplink writer, String key, @Nullable StoredObject before, @Nullable StoredObject after) {
+        if (key.startsWith(Beat.PREFIX)) {
+            beatWritten(
+                    writer,
+                    key,
+                    after == null ? null : Beat.decode(after.body()).orElseThrow());
+        } else if (key.startsWith(Binding.PREFIX)) {
+            int slot = slotOf(key);
+            bindingWritten(
+                    writer,
+                    slot,
+                    after == null ? null : Binding.decode(slot, after.body()).orElseThrow());
+        } else if (key.equals(RosterHead.KEY)) {
+            rosterWritten(fleet.decoder()
+                    .decode(requireNonNull(after).body(), RosterHead.class)
+                    .orElseThrow());
+        } else if (key.equals(CatalogHead.KEY) && !damaged) {
+            catalog.catchUp();
+        }
+    }
+
+    @Override
+    public void damaged(String key, @Nullable StoredObject after) {
+        damaged = true;
+        rosterDamaged |= key.equals(RosterHead.KEY);
+        byte[] body = after == null ? new byte[0] : after.body();
+        if (key.startsWith(Beat.PREFIX)) {
+            beats.compute(key, (_, _) -> Beat.decode(body).orElse(null));
+        } else if (key.startsWith(Binding.PREFIX)) {
+            setBinding(slotOf(key), Binding.decode(slotOf(key), body).orElse(null));
+        }
+        readers.forEach(reader -> reader.damaged(key));
+    }
+
+    private void bindingWritten(Uplink writer, int slot, @Nullable Binding after) {
+        Binding before = binding(slot);
+        if (before != null && after != null) {
+            readers.forEach(reader -> reader.bindingWritten(writer, before, after));
+        } else if (before != null) {
+            readers.forEach(reader -> reader.bindingDeleted(writer, before));
+        } else if (after != null) {
+            readers.forEach(reader -> reader.bindingCreated(after));
+        }
+        setBinding(slot, after);
+    }
+
+    private void beatWritten(Uplink writer, String key, @Nullable Beat after) {
+        Beat before = after == null ? beats.remove(key) : beats.put(key, after);
+        readers.forEach(reader -> reader.beatWritten(writer, before, after));
+        if (after == null) {
+            return;
+        }
+        long now = fleet.world().now();
+        IncarnationHistory life = lives.get(after.incarnation());
+        if (life == null && after.verdict() == null) {
+            firstBeats.putIfAbsent(fleet.agentWithKey(after.profile().key()), now);
+            lives.put(
+                    after.incarnation(),
+                    new IncarnationHistory(fleet.agentWithKey(after.profile().key()), after, now));
+        } else if (life != null && after.isSealed()) {
+            life.seal(writer != life.agent().machine().uplink());
+        } else if (life != null && after.verdict() == null) {
+            life.beat(after, now);
+        }
+    }
+
+    private void rosterWritten(RosterHead head) {
+        boolean fresh = roster.epoch() == 0 || head.floor() > roster.floor();
+        if (fresh || (!rosterDamaged && head.epoch() != roster.epoch())) {
+            List<RosterHead.Step> steps = head.steps();
+            int news = fresh ? steps.size() : (int) (head.epoch() - roster.epoch());
+            Roster after = fresh ? Roster.EMPTY : roster;
+            for (RosterHead.Step step : steps.subList(steps.size() - news, steps.size())) {
+                after = after.next(step.change());
+            }
+            for (History reader : readers) {
+                reader.rosterWritten(roster, after);
+            }
+            roster = after;
+            rosterDamaged = false;
+        }
+    }
+
+    private void setBinding(int slot, @Nullable Binding binding) {
+        while (bindings.size() <= slot) {
+            bindings.add(null);
+        }
+        bindings.set(slot, binding);
+    }
+
+    private static int slotOf(String key) {
+        return Integer.parseInt(key, Binding.PREFIX.length(), key.length(), 10);
+    }
+}

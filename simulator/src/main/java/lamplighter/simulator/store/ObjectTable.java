@@ -1,0 +1,216 @@
+package lamplighter.simulator.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.time.StoreTime;
+import lamplighter.simulator.kernel.SeededRandom;
+import lamplighter.simulator.kernel.Timeline;
+import lamplighter.simulator.kernel.World;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bucket's objects and its clock: what plain S3 does with a request at the instant that it decides. It compares
+ * tags and nothing else, so only the protocol stands between a stale writer and an object.
+ */
+public final class ObjectTable {
+    /** Sees every change. */
+    public interface Watcher {
+        /** A node's put was applied, or, with no {@code after}, its delete. */
+        void written(Uplink writer, String key, @Nullable StoredObject before, @Nullable StoredObject after);
+
+        /** The object changed behind the protocol's back. */
+        void damaged(String key, @Nullable StoredObject after);
+    }
+
+    private static final int PAGE_SIZE = 1000;
+    private static final int TRACED_BYTES = 400;
+    private static final long START_MILLIS =
+            Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+
+    private final World world;
+    private final SeededRandom random;
+    private final Set<StoreQuirk> quirks;
+    private final Map<String, StoredObject> objects = new HashMap<>();
+    private final NavigableSet<String> keys = new TreeSet<>();
+    private final List<Watcher> watchers = new ArrayList<>();
+    private long clockOffsetMillis;
+    private long clockSteppedAt = Long.MIN_VALUE;
+    private long highestOffsetMillis;
+
+    ObjectTable(World world, Set<StoreQuirk> quirks) {
+        this.world = world;
+        this.random = world.forkDice();
+        this.quirks = quirks;
+        this.clockOffsetMillis = START_MILLIS + random.nextInt(1000);
+        this.highestOffsetMillis = clockOffsetMillis;
+    }
+
+    public void watch(Watcher watcher) {
+        watchers.add(watcher);
+    }
+
+    public @Nullable StoredObject peek(String key) {
+        return objects.get(key);
+    }
+
+    public List<String> keysUnder(String prefix) {
+        return keys.tailSet(prefix).stream()
+                .takeWhile(key -> key.startsWith(prefix))
+                .toList();
+    }
+
+    public void stepClock(Duration step) {
+        clockSteppedAt = world.now();
+        clockOffsetMillis += step.toMillis();
+        highestOffsetMillis = Math.max(highestOffsetMillis, clockOffsetMillis);
+    }
+
+    /** Undoes every step back, so that the clock is later than any time that it has shown. */
+    public void mendClock() {
+        if (clockOffsetMillis < highestOffsetMillis) {
+            stepClock(Duration.ofMillis(highestOffsetMillis - clockOffsetMillis));
+        }
+    }
+
+    public boolean clockSteppedSince(long time) {
+        return clockSteppedAt >= time;
+    }
+
+    public Map<String, StoredObject> backup() {
+        return new HashMap<>(objects);
+    }
+
+    public void restore(Map<String, StoredObject> backup) {
+        var affected = new TreeSet<>(keys);
+        affected.addAll(backup.keySet());
+        affected.forEach(key -> damage(key, backup.get(key)));
+    }
+
+    public void lose(String key) {
+        damage(key, null);
+    }
+
+    public void corrupt(String key, byte[] body) {
+        damage(key, StoredObject.of(body, stamp(), shows(StoreQuirk.OPAQUE_TAGS)));
+    }
+
+    GetResult get(String key, @Nullable ETag known) {
+        StoredObject found = objects.get(key);
+        if (found == null) {
+            return new GetResult.Missing(date());
+        }
+        return found.tag().equals(known)
+                ? new GetResult.Unchanged(date())
+                : new GetResult.Found(found.body(), found.tag(), found.modified(), date());
+    }
+
+    PutResult put(Uplink writer, Write write) {
+        StoredObject before = objects.get(write.key());
+        boolean allowed = before == null
+                ? write.replaces() == null || shows(StoreQuirk.IF_MATCH_CREATES)
+                : before.tag().equals(write.replaces());
+        if (!allowed) {
+            world.trace("bucket", () -> "refuses " + writer + "'s put of " + write.key());
+            return new PutResult.Refused();
+        }
+        var after = StoredObject.of(write.body(), stamp(), shows(StoreQuirk.OPAQUE_TAGS));
+        world.trace("bucket", () -> "applies " + writer + "'s put of " + write.key() + " " + excerpt(write.body()));
+        world.imprint(after.tag().hashCode());
+        set(write.key(), after);
+        watchers.forEach(watcher -> watcher.written(writer, write.key(), before, after));
+        return new PutResult.Applied(after.tag(), date());
+    }
+
+    DeleteResult delete(Uplink writer, String key) {
+        StoredObject before = objects.get(key);
+        if (before != null) {
+            world.trace("bucket", () -> "applies " + writer + "'s delete of " + key);
+            set(key, null);
+            watchers.forEach(watcher -> watcher.written(writer, key, before, null));
+        }
+        return new DeleteResult.Deleted();
+    }
+
+    ListResult list(String prefix, @Nullable String continuation) {
+        boolean cutShort = random.chance(0.2) && shows(StoreQuirk.SHORT_PAGES);
+        int room = cutShort ? random.nextInt(random.nextBoolean() ? 8 : PAGE_SIZE) : PAGE_SIZE;
+        var entries = new ArrayList<ListResult.Entry>();
+        String next = null;
+        for (String key : keys.tailSet(continuation == null ? prefix : continuation)) {
+            StoredObject object = objects.get(key);
+            if (object == null || !key.startsWith(prefix)) {
+                break;
+            }
+            if (entries.size() == room) {
+                next = key;
+                break;
+            }
+            entries.add(new ListResult.Entry(key, object.tag(), object.modified(), object.body().length));
+        }
+        if (shows(StoreQuirk.UNORDERED_PAGES)) {
+            Collections.shuffle(entries, random);
+        }
+        return new ListResult.Page(entries, next, date());
+    }
+
+    private void damage(String key, @Nullable StoredObject after) {
+        set(key, after);
+        watchers.forEach(watcher -> watcher.damaged(key, after));
+    }
+
+    private void set(String key, @Nullable StoredObject object) {
+        if (object == null) {
+            objects.remove(key);
+            keys.remove(key);
+        } else if (objects.put(key, object) == null) {
+            keys.add(key);
+        }
+    }
+
+    private StoreTime stamp() {
+        return wholeSecond(frontEndMillis() + (shows(StoreQuirk.STAMPS_ROUND_UP) ? 999 : 0));
+    }
+
+    private StoreTime date() {
+        return wholeSecond(frontEndMillis());
+    }
+
+    private long frontEndMillis() {
+        long error = shows(StoreQuirk.FRONT_ENDS_DISAGREE) ? random.between(-500, 500) : 0;
+        return clockOffsetMillis + world.now() / Timeline.MILLISECOND + error;
+    }
+
+    private boolean shows(StoreQuirk quirk) {
+        boolean present = quirks.contains(quirk);
+        if (present) {
+            world.counters().add(quirk);
+        }
+        return present;
+    }
+
+    private static StoreTime wholeSecond(long millis) {
+        return new StoreTime(millis - millis % 1000);
+    }
+
+    private static String excerpt(byte[] body) {
+        return body.length > 0 && body[0] == '{'
+                ? new String(body, 0, Math.min(body.length, TRACED_BYTES), UTF_8).strip()
+                : "(" + body.length + " bytes)";
+    }
+}
