@@ -6,10 +6,10 @@ import java.util.function.Function;
 import lamplighter.edge.admin.Changes;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.catalog.CatalogFollower;
-import lamplighter.protocol.operator.Assignment;
-import lamplighter.protocol.operator.CatalogMaintenance;
-import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.operator.hosts.CatalogMaintenance;
+import lamplighter.protocol.operator.hosts.HostChanges;
 
 /** The edge's writes. They have a protocol thread of their own, because folding a catalog page must not delay a route. */
 final class CatalogChanges implements Changes {

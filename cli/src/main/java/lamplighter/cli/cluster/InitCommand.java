@@ -10,7 +10,7 @@ import lamplighter.node.doctor.Doctor;
 import lamplighter.node.doctor.Finding;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.protocol.operator.Init;
+import lamplighter.protocol.operator.fleet.Init;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -2,7 +2,7 @@ package lamplighter.cli.cluster;
 
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
-import lamplighter.protocol.operator.Recovery;
+import lamplighter.protocol.operator.recovery.Recovery;
 import picocli.CommandLine.Command;
 
 @Command(

@@ -3,7 +3,7 @@ package lamplighter.cli.cluster;
 import java.util.List;
 import lamplighter.cli.common.OperatorCommand;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.protocol.operator.ClusterSettings;
+import lamplighter.protocol.operator.fleet.ClusterSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

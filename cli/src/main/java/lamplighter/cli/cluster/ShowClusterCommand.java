@@ -7,7 +7,7 @@ import lamplighter.node.Durations;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.protocol.operator.ClusterSettings;
+import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.roster.Roster;
 import picocli.CommandLine.Command;
 

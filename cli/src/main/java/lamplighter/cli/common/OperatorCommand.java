@@ -18,7 +18,7 @@ import lamplighter.node.Logs;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.s3.Location;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;

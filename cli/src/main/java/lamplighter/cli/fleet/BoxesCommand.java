@@ -10,8 +10,8 @@ import lamplighter.cli.common.Words;
 import lamplighter.node.Durations;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.operator.BoxReport;
-import lamplighter.protocol.operator.Listing;
+import lamplighter.protocol.operator.status.BoxReport;
+import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.roster.Member;
 import picocli.CommandLine.Command;
 

@@ -16,8 +16,8 @@ import lamplighter.cli.common.Words;
 import lamplighter.node.Durations;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Profile;
-import lamplighter.protocol.operator.BoxReport;
-import lamplighter.protocol.operator.Status;
+import lamplighter.protocol.operator.status.BoxReport;
+import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.roster.Roster;
 import picocli.CommandLine.Command;
 

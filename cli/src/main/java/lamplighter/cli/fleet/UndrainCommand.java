@@ -2,7 +2,7 @@ package lamplighter.cli.fleet;
 
 import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
-import lamplighter.protocol.operator.Draining;
+import lamplighter.protocol.operator.fleet.Draining;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

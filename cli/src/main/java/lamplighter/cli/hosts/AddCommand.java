@@ -3,7 +3,7 @@ package lamplighter.cli.hosts;
 import java.util.List;
 import lamplighter.cli.common.Converters;
 import lamplighter.protocol.catalog.Hostname;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -3,8 +3,8 @@ package lamplighter.cli.hosts;
 import java.util.List;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
-import lamplighter.protocol.operator.Assignment;
-import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.operator.hosts.HostChanges;
 import picocli.CommandLine.Option;
 
 /** What {@code hosts add} and {@code hosts import} share. */

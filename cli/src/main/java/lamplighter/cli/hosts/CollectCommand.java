@@ -2,7 +2,7 @@ package lamplighter.cli.hosts;
 
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
-import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.operator.hosts.HostChanges;
 import picocli.CommandLine.Command;
 
 @Command(

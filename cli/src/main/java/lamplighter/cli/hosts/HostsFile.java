@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import lamplighter.protocol.catalog.AppName;
 import lamplighter.protocol.catalog.Hostname;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 

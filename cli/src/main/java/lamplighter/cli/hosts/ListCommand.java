@@ -7,7 +7,7 @@ import java.util.List;
 import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
-import lamplighter.protocol.operator.Listing;
+import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.roster.Member;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -5,8 +5,8 @@ import java.util.Objects;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.protocol.cluster.Profile;
-import lamplighter.protocol.operator.AppReport;
-import lamplighter.protocol.operator.SlotStatus;
+import lamplighter.protocol.operator.status.AppReport;
+import lamplighter.protocol.operator.status.SlotStatus;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Member;
 

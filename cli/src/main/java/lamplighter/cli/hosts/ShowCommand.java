@@ -4,7 +4,7 @@ import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.operator.AppReport;
+import lamplighter.protocol.operator.status.AppReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -1,8 +1,8 @@
 package lamplighter.edge.admin;
 
 import java.util.concurrent.CompletableFuture;
-import lamplighter.protocol.operator.Assignment;
-import lamplighter.protocol.operator.HostChanges;
+import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.operator.hosts.HostChanges;
 
 /** Changes to the catalog, for any thread. A future fails as those of {@link HostChanges} do. */
 public interface Changes {

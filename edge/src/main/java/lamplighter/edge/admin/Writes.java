@@ -21,8 +21,8 @@ import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.AppName;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.operator.Assignment;
 import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.hosts.Assignment;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,16 +11,16 @@ import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.time.StoreTime;
 
 /** What operators do to beats: read them, bar them, and seal them once their leases have run out. */
-record Beats(Session session) {
+public record Beats(Session session) {
     /** @param age by the store's clock, when it was read */
-    record Stored(Beat beat, StoreTime modified, Duration age) {
-        boolean isRunning() {
+    public record Stored(Beat beat, StoreTime modified, Duration age) {
+        public boolean isRunning() {
             return beat.verdict() == null && age.compareTo(beat.lease()) <= 0;
         }
     }
 
     /** Empty if it is missing or corrupt. */
-    CompletableFuture<Optional<Stored>> read(String box) {
+    public CompletableFuture<Optional<Stored>> read(String box) {
         return Futures.object(session.context(), Beat.key(box))
                 .thenApply(stored -> stored.flatMap(found -> Beat.decode(found.body())
                         .map(beat -> new Stored(
@@ -33,12 +33,12 @@ record Beats(Session session) {
      * Replaces the box's beat with what the function makes of it, until that lands or is no longer wanted. The function
      * is given nothing if the beat is corrupt, and is not called if there is none.
      */
-    CompletableFuture<Void> amend(String box, Function<Optional<Beat>, Optional<Beat>> change) {
+    public CompletableFuture<Void> amend(String box, Function<Optional<Beat>, Optional<Beat>> change) {
         return rewrite(box, found -> change.apply(Beat.decode(found.body())));
     }
 
     /** Bars the beats of that incarnation, unless it has ended. */
-    CompletableFuture<Void> evict(String box, String incarnation, String cause) {
+    public CompletableFuture<Void> evict(String box, String incarnation, String cause) {
         return rewrite(
                 box,
                 found -> Beat.decode(found.body())

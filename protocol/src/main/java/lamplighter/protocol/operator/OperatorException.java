@@ -21,20 +21,20 @@ public final class OperatorException extends RuntimeException {
     private final Kind kind;
     private final List<Problem> problems;
 
-    OperatorException(Kind kind, String message) {
+    public OperatorException(Kind kind, String message) {
         super(message);
         this.kind = kind;
         this.problems = List.of();
     }
 
-    OperatorException(Kind kind, List<Problem> problems) {
+    public OperatorException(Kind kind, List<Problem> problems) {
         super(problems.getFirst().message()
                 + (problems.size() == 1 ? "" : " (and " + (problems.size() - 1) + " more)"));
         this.kind = kind;
         this.problems = List.copyOf(problems);
     }
 
-    static OperatorException damage(String what) {
+    public static OperatorException damage(String what) {
         return new OperatorException(Kind.UNUSABLE, what + "; run 'lamplighter recover'");
     }
 

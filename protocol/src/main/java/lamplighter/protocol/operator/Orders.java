@@ -20,7 +20,7 @@ import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
 
 /** Leaves orders in bindings, and waits for their owners to carry them out. An operator never takes a slot (rule 9). */
-final class Orders {
+public final class Orders {
     /** Longer than an orphan may take to be rebound. */
     private static final Duration ORDER_LIMIT = Duration.ofSeconds(90);
 
@@ -28,21 +28,21 @@ final class Orders {
     private final Progress progress;
     private final Slots slots;
 
-    Orders(Session session, Progress progress) {
+    public Orders(Session session, Progress progress) {
         this.session = session;
         this.progress = progress;
         slots = new Slots(session, progress);
     }
 
     /** Whether the order landed on exactly the version that was read. */
-    CompletableFuture<Boolean> tryPlace(Slots.Stored stored, Binding.Order order) {
+    public CompletableFuture<Boolean> tryPlace(Slots.Stored stored, Binding.Order order) {
         Binding ordered = stored.binding().ordering(order, session.context().uniqueId());
         return Futures.write(session.context(), ordered.replacing(stored.tag()))
                 .thenApply(outcome -> outcome instanceof ConditionalWrite.Landed);
     }
 
     /** Makes sure that each slot serves, or is about to serve, above that generation. */
-    CompletableFuture<Void> raise(SortedMap<Integer, Long> floors) {
+    public CompletableFuture<Void> raise(SortedMap<Integer, Long> floors) {
         var orders = new TreeMap<Integer, Binding.Order>();
         floors.forEach((slot, floor) -> orders.put(slot, new Binding.Order(floor, 0, new TreeMap<>())));
         return place(orders).thenApply(_ -> null);
@@ -52,7 +52,7 @@ final class Orders {
      * Makes each slot refuse requests that were routed by a catalog older than that version, and waits until none can
      * be served. The result is, for each slot, the last generation that may have served one (rule 10).
      */
-    CompletableFuture<Map<Integer, Long>> fence(SortedMap<Integer, Long> versions) {
+    public CompletableFuture<Map<Integer, Long>> fence(SortedMap<Integer, Long> versions) {
         var orders = new TreeMap<Integer, Binding.Order>();
         versions.forEach((slot, version) -> orders.put(slot, new Binding.Order(0, version, new TreeMap<>())));
         return place(orders).thenCompose(bindings -> {
@@ -71,7 +71,7 @@ final class Orders {
     }
 
     /** Gives these slots one order, and waits as {@link #awaitOwners} does. Completes with whether any had an owner. */
-    CompletableFuture<Boolean> give(List<Integer> numbers, Binding.Order order) {
+    public CompletableFuture<Boolean> give(List<Integer> numbers, Binding.Order order) {
         var orders = new TreeMap<Integer, Binding.Order>();
         numbers.forEach(slot -> orders.put(slot, order));
         return place(orders).thenCompose(bindings -> {
@@ -87,7 +87,7 @@ final class Orders {
     }
 
     /** Tells the owners of these slots to read their bindings. One that is not open has none. */
-    CompletableFuture<Void> touch(Collection<Integer> numbers) {
+    public CompletableFuture<Void> touch(Collection<Integer> numbers) {
         return numbers.stream().allMatch(this::isOpen)
                 ? touchOpen(numbers)
                 : session.roster().thenCompose(_ -> touchOpen(numbers));
@@ -106,7 +106,7 @@ final class Orders {
     }
 
     /** Waits until each order is carried out, or nobody serves the slot: the next claim then carries it out. */
-    CompletableFuture<Void> awaitOwners(SortedMap<Integer, Binding.Order> orders) {
+    public CompletableFuture<Void> awaitOwners(SortedMap<Integer, Binding.Order> orders) {
         var waiting = new TreeMap<>(orders);
         return session.await(
                 ORDER_LIMIT,

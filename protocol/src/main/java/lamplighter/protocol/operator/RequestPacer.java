@@ -15,7 +15,7 @@ import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 
 /** Spaces out an operator's requests, so that they take only a share of what the fleet leaves of the bucket's rate. */
-final class RequestPacer {
+public final class RequestPacer {
     private static final int CALLS_AT_ONCE = 256;
     /** Of the requests that beats and polls leave over. The rest is for claims, which a failure may need at any time. */
     private static final double USUAL_SHARE = 0.5;
@@ -33,19 +33,19 @@ final class RequestPacer {
     }
 
     /** Runs a task of about one request for each item, slowly enough to leave the fleet its beats and claims. */
-    <T> CompletableFuture<Void> each(
+    public <T> CompletableFuture<Void> each(
             Collection<T> items, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
         return each(items, CALLS_AT_ONCE, USUAL_SHARE, stage, progress, task);
     }
 
     /** As above, for tasks of exactly one request that the fleet itself is waiting for. */
-    <T> CompletableFuture<Void> eachEagerly(
+    public <T> CompletableFuture<Void> eachEagerly(
             Collection<T> items, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
         return each(items, CALLS_AT_ONCE, EAGER_SHARE, stage, progress, task);
     }
 
     /** As above, for pages: fewer at once, since each is large. */
-    CompletableFuture<Void> eachPage(
+    public CompletableFuture<Void> eachPage(
             Collection<PageRef> pages, String stage, Progress progress, Function<PageRef, CompletableFuture<?>> task) {
         return each(pages, CatalogReader.PAGES_AT_ONCE, USUAL_SHARE, stage, progress, task);
     }
@@ -67,12 +67,12 @@ final class RequestPacer {
     }
 
     /** Books one request, and completes when it may be sent. */
-    CompletableFuture<Void> turn() {
+    public CompletableFuture<Void> turn() {
         return turn(USUAL_SHARE);
     }
 
     /** Books one request, and says how long it must wait. */
-    Duration takeTurn() {
+    public Duration takeTurn() {
         return takeTurn(USUAL_SHARE);
     }
 

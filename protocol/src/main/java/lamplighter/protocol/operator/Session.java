@@ -21,7 +21,7 @@ import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 
 /** What an operator's actions share while they run: a patient context, the roster, the catalog, and a pace. */
-final class Session {
+public final class Session {
     private static final Duration POLL = Duration.ofMillis(200);
 
     private final CommandDeadline patience;
@@ -31,7 +31,7 @@ final class Session {
     private final CatalogReader catalogs;
     private final List<CompletableFuture<?>> running = new ArrayList<>();
 
-    Session(Context outer) {
+    public Session(Context outer) {
         patience = new CommandDeadline(outer, this::fail);
         context = patience.context();
         rosters = new RosterFollower(context, () -> {});
@@ -40,13 +40,13 @@ final class Session {
     }
 
     /** Runs the work in a session of its own, and leaves nothing running afterwards. */
-    static <T> CompletableFuture<T> once(Context outer, Function<Session, CompletableFuture<T>> work) {
+    public static <T> CompletableFuture<T> once(Context outer, Function<Session, CompletableFuture<T>> work) {
         var session = new Session(outer);
         return session.run(work).whenComplete((_, _) -> session.patience.end());
     }
 
     /** A failure ends the session, since what it has read can no longer be trusted. */
-    <T> CompletableFuture<T> run(Function<Session, CompletableFuture<T>> work) {
+    public <T> CompletableFuture<T> run(Function<Session, CompletableFuture<T>> work) {
         var result = new CompletableFuture<T>();
         running.removeIf(CompletableFuture::isDone);
         running.add(result);
@@ -60,51 +60,51 @@ final class Session {
         return result;
     }
 
-    boolean isOver() {
+    public boolean isOver() {
         return patience.isOver();
     }
 
-    Context context() {
+    public Context context() {
         return context;
     }
 
-    RequestPacer pace() {
+    public RequestPacer pace() {
         return pace;
     }
 
-    CatalogReader catalogs() {
+    public CatalogReader catalogs() {
         return catalogs;
     }
 
-    RosterFollower rosters() {
+    public RosterFollower rosters() {
         return rosters;
     }
 
     /** Reads the roster afresh. Fails if the bucket has no cluster, a newer format, or damage. */
-    CompletableFuture<Roster> roster() {
+    public CompletableFuture<Roster> roster() {
         return refreshRoster().thenApply(_ -> trustedRoster());
     }
 
     /** For reports, which are most needed when the fleet is halted. Fails only if no roster can be read at all. */
-    CompletableFuture<Roster> rosterEvenIfHalted() {
+    public CompletableFuture<Roster> rosterEvenIfHalted() {
         return refreshRoster().thenApply(_ -> rosters.roster().halt() != null ? rosters.roster() : trustedRoster());
     }
 
     /** Reads the roster, and leaves the judgement to the caller. */
-    CompletableFuture<Void> refreshRoster() {
+    public CompletableFuture<Void> refreshRoster() {
         var read = new CompletableFuture<Void>();
         rosters.refresh(() -> read.complete(null));
         return read;
     }
 
     /** The catalog with these pages. The roster is read beside it, and its objection comes first. */
-    CompletableFuture<Catalog> catalog(IntStream pages) {
+    public CompletableFuture<Catalog> catalog(IntStream pages) {
         var catalog = catalogs.read(pages);
         return roster().thenCompose(_ -> catalog);
     }
 
     /** Writes what the function wants of the roster last read, or of a newer one, until it lands or is not wanted. */
-    CompletableFuture<Void> amendRoster(Function<Roster, Optional<Change>> wanted) {
+    public CompletableFuture<Void> amendRoster(Function<Roster, Optional<Change>> wanted) {
         Optional<Change> change = wanted.apply(trustedRoster());
         if (change.isEmpty()) {
             return Futures.done();
@@ -115,7 +115,7 @@ final class Session {
     }
 
     /** Asks until the answer is yes. After the limit, fails with the complaint. */
-    CompletableFuture<Void> await(
+    public CompletableFuture<Void> await(
             Duration limit, Supplier<String> complaint, Supplier<CompletableFuture<Boolean>> question) {
         LocalTick began = context.now();
         return Futures.until(

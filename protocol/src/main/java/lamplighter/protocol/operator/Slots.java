@@ -18,13 +18,13 @@ import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, opens and reads the slots' objects for an operator. */
-final class Slots {
+public final class Slots {
     private final Session session;
     private final Progress progress;
 
-    record Stored(Binding binding, ETag tag) {}
+    public record Stored(Binding binding, ETag tag) {}
 
-    Slots(Session session, Progress progress) {
+    public Slots(Session session, Progress progress) {
         this.session = session;
         this.progress = progress;
     }
@@ -33,7 +33,7 @@ final class Slots {
      * Creates the objects of slots that the roster last read has not opened, and then opens them. In that order, an
      * open slot's object always exists, so a missing one is damage and is never quietly made again.
      */
-    CompletableFuture<Void> open(int count) {
+    public CompletableFuture<Void> open(int count) {
         List<Integer> unopened = IntStream.range(session.rosters().roster().slots(), count)
                 .boxed()
                 .toList();
@@ -53,22 +53,22 @@ final class Slots {
     }
 
     /** Empty if the object is missing or corrupt. */
-    CompletableFuture<Optional<Stored>> find(int slot) {
+    public CompletableFuture<Optional<Stored>> find(int slot) {
         return Futures.object(session.context(), Binding.key(slot))
                 .thenApply(stored -> stored.flatMap(
                         found -> Binding.decode(slot, found.body()).map(binding -> new Stored(binding, found.tag()))));
     }
 
-    CompletableFuture<Stored> read(int slot) {
+    public CompletableFuture<Stored> read(int slot) {
         return find(slot).thenApply(stored -> stored.orElseThrow(() -> OperatorException.damage(damageTo(slot))));
     }
 
-    static String damageTo(int slot) {
+    public static String damageTo(int slot) {
         return Binding.key(slot) + " is missing or corrupt";
     }
 
     /** Keeps an object that exists, but clears one that is left over. Only for a slot that the roster last read has not opened. */
-    CompletableFuture<Boolean> create(int slot) {
+    public CompletableFuture<Boolean> create(int slot) {
         return create(Binding.blank(
                 slot, session.context().uniqueId(), session.rosters().storeNow()));
     }

@@ -9,8 +9,8 @@ import java.util.Set;
 import lamplighter.protocol.Bench;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.bucket.Failure;
-import lamplighter.protocol.operator.HostChanges;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.hosts.HostChanges;
 import org.junit.jupiter.api.Test;
 
 class CatalogFollowerTest {

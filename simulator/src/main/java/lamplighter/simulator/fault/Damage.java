@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoredObject;

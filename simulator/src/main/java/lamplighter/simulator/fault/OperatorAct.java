@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.catalog.Hostname;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Operator;

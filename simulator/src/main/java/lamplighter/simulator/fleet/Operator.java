@@ -9,13 +9,13 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.protocol.operator.Assignment;
-import lamplighter.protocol.operator.ClusterSettings;
-import lamplighter.protocol.operator.Draining;
-import lamplighter.protocol.operator.HostChanges;
-import lamplighter.protocol.operator.Init;
 import lamplighter.protocol.operator.Progress;
-import lamplighter.protocol.operator.Recovery;
+import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.fleet.Init;
+import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.operator.recovery.Recovery;
 
 /** The person at the command line. Each command is the shipped action, in a process of its own. */
 public final class Operator {

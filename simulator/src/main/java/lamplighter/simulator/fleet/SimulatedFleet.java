@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Decoder;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.VirtualStore;

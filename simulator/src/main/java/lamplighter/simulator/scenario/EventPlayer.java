@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.time.Spans;
 import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.IncarnationHistory;

@@ -7,7 +7,7 @@ import java.util.Map;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.Refusal;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;

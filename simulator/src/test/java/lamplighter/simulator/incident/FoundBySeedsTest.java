@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;

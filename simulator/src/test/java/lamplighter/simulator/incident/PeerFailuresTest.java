@@ -6,7 +6,7 @@ import java.util.List;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;

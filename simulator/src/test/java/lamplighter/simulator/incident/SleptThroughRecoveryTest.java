@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import lamplighter.protocol.operator.Assignment;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.simulator.fleet.Answer;

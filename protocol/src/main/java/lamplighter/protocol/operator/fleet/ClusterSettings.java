@@ -1,0 +1,42 @@
+package lamplighter.protocol.operator.fleet;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Roster;
+
+/** Shows and changes what holds for the whole cluster. Settings travel in the roster, so a running fleet follows. */
+public final class ClusterSettings {
+    public record View(String id, Roster roster, CatalogHead catalog) {}
+
+    private ClusterSettings() {}
+
+    public static CompletableFuture<View> show(Context context) {
+        return Session.once(
+                context,
+                session -> session.catalog(IntStream.empty())
+                        .thenApply(catalog -> new View(
+                                requireNonNull(session.rosters().head()).cluster(),
+                                session.rosters().roster(),
+                                catalog.head())));
+    }
+
+    /** The change is applied to the newest settings, so two operators who set different keys both get their way. */
+    public static CompletableFuture<Settings> set(Context context, UnaryOperator<Settings> change) {
+        return Session.once(
+                context,
+                session -> session.roster()
+                        .thenCompose(_ -> session.amendRoster(roster -> Optional.of(change.apply(roster.settings()))
+                                .filter(wanted -> !wanted.equals(roster.settings()))
+                                .map(Change::setting)))
+                        .thenApply(_ -> session.rosters().roster().settings()));
+    }
+}

@@ -1,0 +1,85 @@
+package lamplighter.protocol.operator.fleet;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.protocol.time.StoreTime;
+
+/**
+ * Makes a cluster in the bucket, unless there is one. The {@code cluster} object is written last, so an interrupted
+ * run is finished by the next; and once it exists nothing is created again, because a missing object is then damage.
+ */
+public final class Init {
+    /** @param created false if the cluster was there already */
+    public record Result(Cluster cluster, boolean created, int slotLimit) {}
+
+    private final Session session;
+    private final Context context;
+
+    private Init(Session session) {
+        this.session = session;
+        this.context = session.context();
+    }
+
+    public static CompletableFuture<Result> run(Context context, int slotLimit) {
+        return Session.once(context, session -> new Init(session).run(slotLimit));
+    }
+
+    private CompletableFuture<Result> run(int slotLimit) {
+        return Futures.get(context, Cluster.KEY, null)
+                .thenCompose(found -> found instanceof GetResult.Missing(StoreTime now)
+                        ? create(slotLimit, now)
+                        : completedFuture(false))
+                .thenCompose(created -> session.catalog(IntStream.empty())
+                        .thenApply(catalog -> new Result(
+                                new Cluster(
+                                        Cluster.FORMAT,
+                                        requireNonNull(session.rosters().head()).cluster()),
+                                created,
+                                catalog.head().slotLimit())));
+    }
+
+    private CompletableFuture<Boolean> create(int slotLimit, StoreTime now) {
+        var roster = RosterHead.fresh(
+                context.uniqueId(), context.uniqueId(), now, Change.restarting(0, Settings.DEFAULT, 0, Set.of()));
+        return createOrRead(CatalogHead.KEY, CatalogHead.empty(slotLimit, context.uniqueId()), CatalogHead.class)
+                .thenCompose(catalog -> catalog.apps() == 0
+                        ? createOrRead(RosterHead.KEY, roster, RosterHead.class)
+                                .thenCompose(head -> Futures.write(
+                                        context,
+                                        new Write(
+                                                Cluster.KEY,
+                                                null,
+                                                Json.encode(new Cluster(Cluster.FORMAT, head.cluster())))))
+                                .thenApply(_ -> true)
+                        // Either a rival has finished, or the cluster object is lost. Reading the roster tells which.
+                        : completedFuture(false));
+    }
+
+    private <T> CompletableFuture<T> createOrRead(String key, T value, Class<T> type) {
+        return Futures.write(context, new Write(key, null, Json.encode(value))).thenApply(outcome -> switch (outcome) {
+            case ConditionalWrite.Landed _ -> value;
+            case ConditionalWrite.Lost lost ->
+                Optional.ofNullable(lost.current())
+                        .flatMap(current -> Json.decode(current.body(), type))
+                        .orElseThrow(() -> OperatorException.damage(key + " is corrupt"));
+        });
+    }
+}

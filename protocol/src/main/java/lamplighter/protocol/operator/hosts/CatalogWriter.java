@@ -1,0 +1,245 @@
+package lamplighter.protocol.operator.hosts;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.Catalog;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.CatalogReader;
+import lamplighter.protocol.catalog.Revision;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.Orders;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits edits to the catalog. Those that arrive while a commit is under way share the next one, so one process
+ * sustains many changes a second on a key that takes few writes.
+ *
+ * <p>A commit prepares what its rows rely on (slots, their floors, folded pages), and then writes the head on the
+ * version that it read. If another writer came first, the edits run again on the new version, in a hurry. An
+ * attempt that is slow all the same, or that keeps losing, first reserves the head. Whatever an interrupted
+ * commit leaves behind is unused, and harmless.
+ */
+final class CatalogWriter {
+    /** Edits beyond this many are refused until the queue has drained. */
+    private static final int MAX_WAITING = 10_000;
+
+    private static final int LOSSES_BEFORE_RESERVING = 6;
+
+    private static final Duration LONGEST_RESERVATION = Duration.ofSeconds(60);
+    private static final Duration RESERVED_POLL = Duration.ofMillis(200);
+    private static final Duration STREAM_GAP = Duration.ofSeconds(1);
+
+    private final Context outer;
+    private final PageSweeper sweeper;
+    private Session session;
+    private List<Job<?>> waiting = new ArrayList<>();
+    private boolean committing;
+    private @Nullable CatalogHead written;
+    private LocalTick writtenAt = LocalTick.LONG_AGO;
+
+    private static final class Job<T> {
+        final Collection<String> names;
+        final Progress progress;
+        final Function<CatalogDraft, T> edit;
+        final CompletableFuture<T> result = new CompletableFuture<>();
+        Runnable answer = () -> {};
+
+        Job(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
+            this.names = names;
+            this.progress = progress;
+            this.edit = edit;
+        }
+
+        void apply(CatalogDraft draft) {
+            try {
+                T value = edit.apply(draft);
+                answer = () -> result.complete(value);
+            } catch (OperatorException refusal) {
+                answer = () -> result.completeExceptionally(refusal);
+            }
+        }
+    }
+
+    private record Batch(List<Job<?>> jobs, Set<String> names, Progress progress) {}
+
+    CatalogWriter(Context context) {
+        outer = context;
+        sweeper = new PageSweeper(context);
+        session = new Session(context);
+    }
+
+    /**
+     * Completes with the edit's result once its changes are committed.
+     *
+     * @param names the hostnames and apps that the edit looks at
+     * @param edit may run several times; to refuse, it throws an {@link OperatorException} before changing anything
+     */
+    <T> CompletableFuture<T> edit(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
+        if (waiting.size() >= MAX_WAITING) {
+            return CompletableFuture.failedFuture(new OperatorException(
+                    OperatorException.Kind.UNAVAILABLE, "too many changes are waiting for the bucket; try again"));
+        }
+        var job = new Job<>(names, progress, edit);
+        waiting.add(job);
+        commitWaiting();
+        return job.result;
+    }
+
+    /** Completes once the pages that commits so far have replaced are deleted, or given up on. */
+    CompletableFuture<Void> tidied() {
+        return sweeper.idle();
+    }
+
+    private void commitWaiting() {
+        if (committing || waiting.isEmpty()) {
+            return;
+        }
+        committing = true;
+        List<Job<?>> jobs = waiting;
+        waiting = new ArrayList<>();
+        var names = new HashSet<>(Set.of(GenerationFloor.REACHED));
+        jobs.forEach(job -> names.addAll(job.names));
+        var batch = new Batch(
+                jobs, names, (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
+        if (session.isOver()) {
+            session = new Session(outer);
+            written = null;
+        }
+        var _ = session.run(_ -> attempt(batch, 0, "", null)).whenComplete((_, failure) -> {
+            for (Job<?> job : jobs) {
+                if (failure == null) {
+                    job.answer.run();
+                } else {
+                    job.result.completeExceptionally(failure);
+                }
+            }
+            committing = false;
+            commitWaiting();
+        });
+    }
+
+    /** @param reservation the write that reserved the head for this batch, if any */
+    private CompletableFuture<Void> attempt(Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
+        return read(batch, losses > 0, reservation, earlier).thenCompose(base -> {
+            var draft = new CatalogDraft(base, batch.names());
+            batch.jobs().forEach(job -> job.apply(draft));
+            List<Row> changed = draft.changed();
+            if (changed.isEmpty()
+                    && draft.dropped().isEmpty()
+                    && draft.totals().equals(Revision.Totals.of(base.head()))) {
+                return Futures.done();
+            }
+            var revision =
+                    new Revision(base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
+            // A small change overflows the log only after rivals have filled it.
+            boolean hasRivals = losses > 0 || changed.size() < base.head().log().size();
+            boolean likelyToLose = losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals);
+            if (likelyToLose && !base.head().writes().getLast().equals(reservation)) {
+                return reserve(timeFor(revision, changed.size(), losses))
+                        .thenCompose(write -> attempt(batch, losses, write, base));
+            }
+            return commit(batch, losses, base, revision, prepareSlots(changed, batch.progress()));
+        });
+    }
+
+    /**
+     * Reads the roster, the head and the pages side by side, because each round trip of a commit is paid twice by an
+     * edit that waits behind it. In a stream of commits, the head that we have just written says which pages to read.
+     */
+    private CompletableFuture<Catalog> read(
+            Batch batch, boolean hurried, String reservation, @Nullable Catalog earlier) {
+        CatalogReader reader = session.catalogs();
+        CompletableFuture<@Nullable Catalog> ahead =
+                earlier != null || written == null || outer.elapsed(writtenAt, STREAM_GAP)
+                        ? completedFuture(earlier)
+                        : reader.pages(
+                                new Catalog(written, new ETag(""), Map.of()), pagesFor(batch, written, hurried), null);
+        var read = reader.head()
+                .thenCompose(catalog -> unreserved(catalog, reservation, outer.now()))
+                .thenCompose(catalog -> ahead.thenCompose(
+                        pages -> reader.pages(catalog, pagesFor(batch, catalog.head(), hurried), pages)));
+        return session.roster().thenCompose(_ -> read);
+    }
+
+    private static IntStream pagesFor(Batch batch, CatalogHead head, boolean hurried) {
+        return IntStream.concat(
+                CatalogDraft.pagesOf(batch.names()),
+                Revision.likelyFolded(head, hurried ? 0 : batch.names().size() - 1));
+    }
+
+    private CompletableFuture<Void> commit(
+            Batch batch, int losses, Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
+        return new Commit(session, batch.progress())
+                .write(base, revision, slotsReady)
+                .thenCompose(landed -> {
+                    if (landed) {
+                        written = revision.head();
+                        writtenAt = outer.now();
+                    }
+                    if (!revision.folded().isEmpty()) {
+                        var _ = sweeper.sweepSoon(session);
+                    }
+                    return landed ? Futures.done() : attempt(batch, losses + 1, "", base);
+                });
+    }
+
+    /** Generous, and more so after each loss: a reservation ends with its commit, and runs out only if that is late. */
+    private static Duration timeFor(Revision revision, int rows, int losses) {
+        Duration once = Duration.ofMillis(1500 + 20L * revision.folded().size() + rows / 50);
+        return Spans.min(once.multipliedBy(1L + losses), LONGEST_RESERVATION);
+    }
+
+    private CompletableFuture<Void> prepareSlots(List<Row> changed, Progress progress) {
+        int count = 0;
+        var floors = new TreeMap<Integer, Long>();
+        for (Row row : changed) {
+            count = Math.max(count, row.slot() + 1);
+            if (row.isLive() && row.floor() > 0) {
+                floors.merge(row.slot(), row.floor(), Math::max);
+            }
+        }
+        return new Slots(session, progress).open(count).thenCompose(_ -> new Orders(session, progress).raise(floors));
+    }
+
+    /** Waits while another writer's reservation stands. One that outlives its time was left by a writer that died. */
+    private CompletableFuture<Catalog> unreserved(Catalog catalog, String ours, LocalTick seen) {
+        CatalogHead head = catalog.head();
+        Duration reserved = Spans.min(Duration.ofMillis(head.reservedMillis()), LONGEST_RESERVATION);
+        if (head.writes().getLast().equals(ours) || outer.elapsed(seen, reserved)) {
+            return completedFuture(catalog);
+        }
+        return Futures.sleep(session.context(), outer.jitter(RESERVED_POLL))
+                .thenCompose(_ -> session.catalogs().head())
+                .thenCompose(next -> unreserved(next, ours, next.tag().equals(catalog.tag()) ? seen : outer.now()));
+    }
+
+    private CompletableFuture<String> reserve(Duration time) {
+        String write = outer.uniqueId();
+        return session.catalogs()
+                .head()
+                .thenCompose(catalog -> unreserved(catalog, "", outer.now()))
+                .thenCompose(catalog -> new Commit(session, Progress.NONE)
+                        .writeHead(catalog.tag(), catalog.head().reserving(time.toMillis(), write)))
+                .thenCompose(landed -> landed ? completedFuture(write) : reserve(time));
+    }
+}

@@ -1,0 +1,60 @@
+package lamplighter.protocol.operator.hosts;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.Catalog;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Revision;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one revision of the catalog: its pages first, and then the head that makes them count. */
+public record Commit(Session session, Progress progress) {
+
+    /**
+     * Whether the revision surely landed.
+     *
+     * @param slotsReady the head waits for this too, and the pages do not
+     */
+    public CompletableFuture<Boolean> write(Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
+        return session.catalogs()
+                .pages(base, revision.folded().stream().mapToInt(PageRef::number), null)
+                .thenCompose(loaded -> loaded.tag().equals(base.tag())
+                        ? writePages(loaded, revision).thenApply(_ -> true)
+                        : completedFuture(false))
+                .thenCombine(slotsReady, (current, _) -> current)
+                .thenCompose(current -> current ? writeHead(base.tag(), revision.head()) : completedFuture(false));
+    }
+
+    public CompletableFuture<Void> writePages(Catalog base, Revision revision) {
+        return session.pace()
+                .eachPage(
+                        revision.folded(),
+                        "Writing the catalog",
+                        progress,
+                        page -> Futures.write(
+                                session.context(), new Write(page.key(), null, revision.body(page, base))));
+    }
+
+    public CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {
+        return Futures.write(session.context(), new Write(CatalogHead.KEY, replaces, Json.encode(head)))
+                .thenApply(outcome -> switch (outcome) {
+                    case ConditionalWrite.Landed _ -> true;
+                    case ConditionalWrite.Lost lost ->
+                        Optional.ofNullable(lost.current())
+                                .flatMap(current -> Json.decode(current.body(), CatalogHead.class))
+                                .filter(later ->
+                                        later.writes().contains(head.writes().getLast()))
+                                .isPresent();
+                });
+    }
+}

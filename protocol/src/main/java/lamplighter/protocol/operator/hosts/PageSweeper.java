@@ -1,0 +1,63 @@
+package lamplighter.protocol.operator.hosts;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Fanout;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.CatalogReader;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.time.LocalTick;
+
+/**
+ * Deletes the pages that were replaced, or that a lost or interrupted commit left behind.
+ *
+ * <p>A page can enter the catalog only with the version in its key. So one that a head of that version or later does
+ * not name will never be named again. A sweep that fails leaves its work to the next.
+ */
+public final class PageSweeper {
+    private static final Duration GAP = Duration.ofSeconds(10);
+
+    private final Context context;
+    private LocalTick sweptAt = LocalTick.LONG_AGO;
+    private CompletableFuture<Void> sweep = Futures.done();
+
+    public PageSweeper(Context context) {
+        this.context = context;
+    }
+
+    /** Sweeps now, unless it has just done so. It keeps the writer's pace, but cannot end the writer's session. */
+    public CompletableFuture<Void> sweepSoon(Session writer) {
+        if (sweep.isDone() && context.elapsed(sweptAt, GAP)) {
+            sweptAt = context.now();
+            sweep = Session.once(context, session -> sweep(session, writer)).exceptionally(_ -> null);
+        }
+        return sweep;
+    }
+
+    public CompletableFuture<Void> idle() {
+        return sweep;
+    }
+
+    private static CompletableFuture<Void> sweep(Session session, Session writer) {
+        var listed = Futures.list(session.context(), PageRef.PREFIX);
+        return session.catalogs()
+                .head()
+                .thenCompose(catalog -> listed.thenCompose(listing -> {
+                    CatalogHead head = catalog.head();
+                    List<PageRef> unused = listing.entries().stream()
+                            .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
+                            .filter(page -> page.version() <= head.version() && !page.equals(head.page(page.number())))
+                            .toList();
+                    return Fanout.each(
+                            unused,
+                            CatalogReader.PAGES_AT_ONCE,
+                            page -> Futures.sleep(
+                                            session.context(), writer.pace().takeTurn())
+                                    .thenCompose(_ -> Futures.delete(session.context(), page.key())));
+                }));
+    }
+}

@@ -1,0 +1,230 @@
+package lamplighter.protocol.operator.hosts;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.Catalog;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Orders;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.operator.hosts.HostChanges.Collected;
+import lamplighter.protocol.ownership.Binding;
+
+/**
+ * Forgets tombstones, by making the slots promise what they did (rule 10).
+ *
+ * <ol>
+ *   <li>Plan a {@link GenerationFloor} above every slot's generation, and commit it.
+ *   <li>Order every slot past it, a few at a time, since each is a handover. No stale edge reaches a removed hostname's
+ *       app after that, and wherever the hostname is added again, it starts higher than it has been.
+ *   <li>Drop the tombstones that are older than the plan, but for those that lead to an app's state.
+ * </ol>
+ *
+ * <p>Whoever finds a plan takes it up, so rivals and successors hand no slot over twice.
+ */
+final class TombstoneCollector {
+    /** Room for the changes of owner that a slot may have before its turn. One that has more keeps its tombstones. */
+    private static final long HEADROOM = 1000;
+
+    private static final int SLOTS_AT_ONCE = 32;
+    private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
+    private static final int ROWS_AT_ONCE = 100_000;
+
+    private final Session session;
+    private final CatalogWriter writer;
+    private final Progress progress;
+    private final Slots slots;
+    private final Orders orders;
+
+    /** For each slot whose tombstones may go, the sorted hashes of its apps that have state. A collision keeps a row. */
+    private final Map<Integer, int[]> appsWithState = new HashMap<>();
+
+    private long highest;
+
+    TombstoneCollector(Session session, CatalogWriter writer, Progress progress) {
+        this.session = session;
+        this.writer = writer;
+        this.progress = progress;
+        slots = new Slots(session, Progress.NONE);
+        orders = new Orders(session, Progress.NONE);
+    }
+
+    CompletableFuture<Collected> run(long least) {
+        return session.catalog(PageRef.namePages()).thenCompose(catalog -> {
+            GenerationFloor planned = GenerationFloor.in(catalog.ofHostname(GenerationFloor.PLANNED));
+            if (planned != null) {
+                return reach(planned);
+            }
+            return survey().thenCompose(_ -> spare(catalog).count() < least
+                    ? completedFuture(new Collected(0, tombstones(catalog)))
+                    : writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan)
+                            .thenCompose(this::reach));
+        });
+    }
+
+    private CompletableFuture<Void> survey() {
+        highest = session.rosters().roster().floor();
+        return session.pace()
+                .each(
+                        range(0, session.rosters().roster().slots()),
+                        "Reading slots",
+                        progress,
+                        slot -> slots.read(slot).thenAccept(stored -> {
+                            highest = Math.max(highest, stored.binding().generation());
+                            noteState(stored.binding());
+                        }));
+    }
+
+    /**
+     * Under the usual limit it also covers the slots that are yet to be opened, because the first release, which may
+     * open them, knows of no horizon. Rows in a slot that it does not cover get it as their floor.
+     */
+    private GenerationFloor plan(CatalogDraft draft) {
+        GenerationFloor rivals = GenerationFloor.in(draft.rowsOf(GenerationFloor.PLANNED));
+        GenerationFloor reached = GenerationFloor.in(draft.rowsOf(GenerationFloor.REACHED));
+        return rivals != null
+                ? rivals
+                : draft.setHorizon(
+                        GenerationFloor.PLANNED,
+                        Math.max(highest, reached == null ? 0 : reached.generation()) + HEADROOM,
+                        Math.max(
+                                session.rosters().roster().slots(),
+                                draft.slotLimit() <= CatalogHead.DEFAULT_SLOTS ? draft.slotLimit() : 0));
+    }
+
+    private CompletableFuture<Collected> reach(GenerationFloor plan) {
+        appsWithState.clear();
+        return session.roster()
+                .thenCompose(roster -> {
+                    List<Integer> unopened = range(roster.slots(), plan.slots());
+                    return session.pace()
+                            .each(unopened, "Creating slots", progress, slots::create)
+                            .thenCompose(_ -> handOver(unopened, plan))
+                            .thenCompose(_ -> handOverFrom(0, Math.min(roster.slots(), plan.slots()), plan));
+                })
+                .thenCompose(_ -> drop(plan, 0))
+                .thenApply(collected -> {
+                    String sum = "forgot %d removed hostnames, and kept %d"
+                            .formatted(collected.forgotten(), collected.kept());
+                    session.context().report(Event.CATALOG_COLLECTED, sum);
+                    return collected;
+                });
+    }
+
+    private CompletableFuture<Void> handOverFrom(int first, int end, GenerationFloor plan) {
+        progress.update("Handing slots over", Math.min(first, end), end);
+        return first >= end
+                ? Futures.done()
+                : handOver(range(first, Math.min(end, first + SLOTS_AT_ONCE)), plan)
+                        .thenCompose(
+                                owned -> Futures.sleep(session.context(), owned ? BETWEEN_HANDOVERS : Duration.ZERO))
+                        .thenCompose(_ -> handOverFrom(first + SLOTS_AT_ONCE, end, plan));
+    }
+
+    /** Completes with whether any of them had an owner to disturb. */
+    private CompletableFuture<Boolean> handOver(List<Integer> some, GenerationFloor plan) {
+        return orders.give(some, new Binding.Order(plan.generation(), plan.version(), new TreeMap<>()))
+                .thenCompose(owned -> session.pace()
+                        .each(
+                                some,
+                                "",
+                                Progress.NONE,
+                                slot -> slots.read(slot).thenAccept(stored -> {
+                                    if (isWithin(plan, stored.binding())) {
+                                        noteState(stored.binding());
+                                    }
+                                }))
+                        .thenApply(_ -> owned));
+    }
+
+    /** Whether every generation that could serve an older catalog is over, and none was above the horizon. */
+    private static boolean isWithin(GenerationFloor plan, Binding binding) {
+        return binding.catalog() >= plan.version()
+                ? binding.generation() - 1 <= plan.generation()
+                : binding.owner() == null && binding.generation() <= plan.generation();
+    }
+
+    private void noteState(Binding binding) {
+        appsWithState.put(
+                binding.slot(),
+                binding.states().keySet().stream()
+                        .mapToInt(String::hashCode)
+                        .sorted()
+                        .toArray());
+    }
+
+    private CompletableFuture<Collected> drop(GenerationFloor plan, long before) {
+        return session.catalog(PageRef.namePages()).thenCompose(catalog -> {
+            List<Row> rows = spare(catalog)
+                    .filter(row -> row.version() < plan.version() && row.floor() <= plan.generation())
+                    .limit(ROWS_AT_ONCE)
+                    .toList();
+            boolean last = rows.size() < ROWS_AT_ONCE;
+            long all = tombstones(catalog);
+            Set<String> names = rows.stream().map(Row::hostname).collect(toCollection(HashSet::new));
+            names.add(GenerationFloor.PLANNED);
+            return writer.edit(names, progress, draft -> drop(draft, plan, rows, last))
+                    .thenCompose(dropped -> last || dropped == 0
+                            ? completedFuture(new Collected(before + dropped, all - dropped))
+                            : drop(plan, before + dropped));
+        });
+    }
+
+    private static long drop(CatalogDraft draft, GenerationFloor plan, List<Row> rows, boolean last) {
+        if (!plan.equals(GenerationFloor.in(draft.rowsOf(GenerationFloor.PLANNED)))) {
+            return 0; // A rival has finished it, or a recovery has written every row anew.
+        }
+        if (last) {
+            draft.drop(plan.asRow(GenerationFloor.PLANNED));
+        }
+        draft.setHorizon(GenerationFloor.REACHED, plan.generation(), plan.slots());
+        return rows.stream().filter(draft::drop).count();
+    }
+
+    /** The tombstones that serve rule 10 alone. An app's rows are all in the page of its name. */
+    private Stream<Row> spare(Catalog catalog) {
+        return PageRef.namePages().boxed().flatMap(page -> {
+            List<Row> rows = catalog.rowsIn(page)
+                    .filter(row -> PageRef.ofName(row.app()) == page && !GenerationFloor.isStoredIn(row))
+                    .toList();
+            Set<String> served = rows.stream().filter(Row::isLive).map(Row::app).collect(toSet());
+            return rows.stream().filter(row -> {
+                int[] hashes = appsWithState.get(row.slot());
+                return !row.isLive()
+                        && !row.isMoving()
+                        && hashes != null
+                        && (row.status() == Row.Status.DELETED
+                                || served.contains(row.app())
+                                || Arrays.binarySearch(hashes, row.app().hashCode()) < 0);
+            });
+        });
+    }
+
+    private static long tombstones(Catalog catalog) {
+        return catalog.rows()
+                .filter(row -> !row.isLive() && !GenerationFloor.isStoredIn(row))
+                .count();
+    }
+
+    private static List<Integer> range(int first, int end) {
+        return IntStream.range(first, end).boxed().toList();
+    }
+}

@@ -1,0 +1,117 @@
+package lamplighter.protocol.operator.recovery;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.time.LocalTick;
+
+/**
+ * Ends every incarnation for a {@link Recovery}: bars the beats, waits out the longest lease, and seals them. The bucket
+ * may have forgotten boxes that still run, and the leases that they stated, so the wait does not depend on what it holds.
+ */
+final class BeatFence {
+    /** A step forward in the store's clock shortens no wait, since this one is elapsed time. */
+    private static final Duration WAIT = Timings.LONGEST_LEASE.plusSeconds(2);
+
+    private final Session session;
+    private final Context context;
+    private final Progress progress;
+    private final Halt halt;
+
+    /** By box: the incarnation whose beat was barred. */
+    private final SortedMap<String, String> barred = new TreeMap<>();
+
+    BeatFence(Session session, Progress progress, Halt halt) {
+        this.session = session;
+        this.context = session.context();
+        this.progress = progress;
+        this.halt = halt;
+    }
+
+    /**
+     * On a store that lets {@code If-Match} create a missing key, a member's beat can turn up after the first pass, so
+     * there is a second. A third would find only stray writes: a box that had no beat at either pass has lapsed in
+     * between, and must read the roster before it serves again. One that starts after the halt is never admitted.
+     */
+    CompletableFuture<Void> run() {
+        return bar(_ -> true)
+                .thenCompose(_ -> waitOutLeases())
+                .thenCompose(_ -> bar(beat -> beat.admitted() > 0 && !(wasBarred(beat) && beat.verdict() != null)))
+                .thenCompose(any -> any ? waitOutLeases() : Futures.done())
+                .thenCompose(_ -> session.pace().each(barred.keySet(), "Sealing beats", progress, this::seal));
+    }
+
+    /** How many boxes had a beat to bar. */
+    int boxes() {
+        return barred.size();
+    }
+
+    /** Completes with whether there was any such beat. */
+    private CompletableFuture<Boolean> bar(Predicate<Beat> which) {
+        var found = new TreeMap<String, String>();
+        return Futures.list(context, Beat.PREFIX)
+                .thenCompose(listing -> session.pace().each(listing.entries(), "Barring beats", progress, entry -> {
+                    String box = entry.key().substring(Beat.PREFIX.length());
+                    return new Beats(session)
+                            .amend(
+                                    box,
+                                    stored -> stored.or(() -> standIn(box))
+                                            .filter(beat -> !beat.isSealed() && which.test(beat))
+                                            .map(beat -> {
+                                                found.put(box, beat.incarnation());
+                                                return beat.evicted(context.uniqueId(), Halt.CAUSE);
+                                            }));
+                }))
+                .thenApply(_ -> {
+                    barred.putAll(found);
+                    return !found.isEmpty();
+                });
+    }
+
+    private boolean wasBarred(Beat beat) {
+        return beat.incarnation().equals(barred.get(beat.profile().box()));
+    }
+
+    private CompletableFuture<Void> waitOutLeases() {
+        LocalTick began = context.now();
+        return Futures.until(context, Duration.ofMillis(500), () -> {
+            progress.update("Waiting out the leases", context.now().since(began).toSeconds(), WAIT.toSeconds());
+            return halt.confirm().thenApply(_ -> context.elapsed(began, WAIT));
+        });
+    }
+
+    private CompletableFuture<Void> seal(String box) {
+        return new Beats(session)
+                .amend(
+                        box,
+                        stored -> stored.filter(beat -> wasBarred(beat) && !beat.isSealed())
+                                .map(beat -> {
+                                    if (beat.verdict() == null) {
+                                        throw Halt.undone("the beat of " + box + " is no longer barred");
+                                    }
+                                    return beat.sealed(context.uniqueId(), Halt.CAUSE, false);
+                                }));
+    }
+
+    /** A corrupt beat is overwritten, since a delete might land late, on its successor. */
+    private Optional<Beat> standIn(String box) {
+        try {
+            var profile = new Profile(box, "unknown", "", "", 1, "");
+            return Optional.of(Beat.standIn(context.uniqueId(), profile, BoxState.SERVING, 1));
+        } catch (IllegalArgumentException _) {
+            return Optional.empty(); // No box can have that name.
+        }
+    }
+}

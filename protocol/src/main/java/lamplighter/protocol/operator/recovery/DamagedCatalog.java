@@ -1,0 +1,146 @@
+package lamplighter.protocol.operator.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.CatalogDamage;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.Page;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Revision;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whatever can still be read of the catalog. Every row is in a name page and in a slot page, so one lost page loses
+ * nothing. Without the head, all pages in the bucket are merged, and the changes that were only in its log are gone.
+ */
+final class DamagedCatalog {
+    private final Map<Key, Row> newest = new LinkedHashMap<>();
+    private final @Nullable CatalogHead head;
+    private final @Nullable ETag tag;
+    private long version;
+
+    private record Key(String hostname, String app) {}
+
+    private DamagedCatalog(Optional<GetResult.Found> found) {
+        head = found.flatMap(object -> Json.decode(object.body(), CatalogHead.class))
+                .orElse(null);
+        tag = found.map(GetResult.Found::tag).orElse(null);
+        if (head != null) {
+            version = head.version();
+            head.log().forEach(this::keep);
+        }
+    }
+
+    static CompletableFuture<DamagedCatalog> read(Session session, Progress progress) {
+        Context context = session.context();
+        return Futures.object(context, CatalogHead.KEY)
+                .thenApply(DamagedCatalog::new)
+                .thenCompose(remains -> remains.pages(context)
+                        .thenCompose(pages -> session.pace()
+                                .eachPage(pages, "Reading the catalog", progress, page -> remains.read(context, page)))
+                        .thenApply(_ -> remains));
+    }
+
+    /** Of the head's object, even a corrupt one. */
+    @Nullable
+    ETag tag() {
+        return tag;
+    }
+
+    long version() {
+        return version;
+    }
+
+    int slotsInUse() {
+        return newest.values().stream().mapToInt(Row::slot).max().orElse(-1) + 1;
+    }
+
+    /**
+     * The rows of the rebuilt catalog. An app that has state and no row left gets a tombstone: adding a hostname to it
+     * by name then finds its slot again, and nobody gets its state by accident.
+     */
+    List<Row> rows(long newVersion, SortedMap<String, Integer> slotsOfAppsWithState) {
+        var rows = new ArrayList<Row>();
+        var live = new HashSet<String>();
+        var apps = new HashMap<String, Integer>();
+        // Pages of commits that never landed may contradict the rest. The newest row wins.
+        for (Row row : newest.values().stream()
+                .sorted(Comparator.comparingLong(Row::version).reversed().thenComparing(Row.BY_KEY))
+                .toList()) {
+            int slot = apps.computeIfAbsent(
+                    row.app(), app -> head == null ? slotsOfAppsWithState.getOrDefault(app, row.slot()) : row.slot());
+            Row.Status status = row.isLive() && !live.add(row.hostname()) ? Row.Status.REMOVED : row.status();
+            rows.add(new Row(row.hostname(), row.app(), slot, row.floor(), status, newVersion, row.movingTo()));
+        }
+        slotsOfAppsWithState.forEach((app, slot) -> {
+            if (!apps.containsKey(app)) {
+                rows.add(new Row(app, app, slot, 0, Row.Status.REMOVED, newVersion));
+            }
+        });
+        return rows;
+    }
+
+    Revision.Totals totals(List<Row> rows, int slots) {
+        long apps = Math.max(rows.stream().map(Row::app).distinct().count(), head == null ? slots : head.apps());
+        int limit = head == null ? Math.max(slots, CatalogHead.DEFAULT_SLOTS) : head.slotLimit();
+        return new Revision.Totals(
+                limit, apps, rows.stream().filter(Row::isLive).count());
+    }
+
+    List<String> losses() {
+        if (head == null) {
+            return List.of("the catalog's head was lost, and with it the latest changes to hostnames:"
+                    + " import your list again, with its app column, and check for removed hostnames that are back");
+        }
+        long lost =
+                head.hostnames() - newest.values().stream().filter(Row::isLive).count();
+        return lost > 0
+                ? List.of(lost + " hostnames were lost with their pages: import your list again, with its app column")
+                : List.of();
+    }
+
+    private CompletableFuture<List<PageRef>> pages(Context context) {
+        return head != null
+                ? completedFuture(head.pages())
+                : Futures.list(context, PageRef.PREFIX)
+                        .thenApply(listing -> listing.entries().stream()
+                                .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
+                                .toList());
+    }
+
+    private CompletableFuture<Void> read(Context context, PageRef page) {
+        return Futures.object(context, page.key())
+                .thenAccept(found -> found.ifPresent(object -> keep(page, object.body())));
+    }
+
+    private void keep(PageRef page, byte[] body) {
+        version = Math.max(version, page.version());
+        try {
+            Page.decode(page, body).rows().forEach(this::keep);
+        } catch (CatalogDamage _) {
+            // Its rows come from the other family of pages.
+        }
+    }
+
+    private void keep(Row row) {
+        newest.merge(new Key(row.hostname(), row.app()), row, (a, b) -> a.version() >= b.version() ? a : b);
+    }
+}

@@ -1,0 +1,45 @@
+package lamplighter.protocol.operator.status;
+
+import java.time.Duration;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.roster.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One box, as the roster and its beat describe it.
+ *
+ * @param state one word: a {@link BoxState}, or {@code joining}, {@code lapsed}, {@code drained} or {@code absent}
+ * @param beat null for a name that is only remembered as drained, or whose beat cannot be read
+ * @param beatAge by the store's clock
+ */
+public record BoxReport(
+        String name,
+        String state,
+        boolean drained,
+        @Nullable Beat beat,
+        Duration beatAge) {
+    static BoxReport of(String name, @Nullable Member member, Beats.@Nullable Stored stored, boolean drained) {
+        return stored == null
+                ? new BoxReport(name, "absent", drained, null, Duration.ZERO)
+                : new BoxReport(name, state(member, stored, drained), drained, stored.beat(), stored.age());
+    }
+
+    private static String state(@Nullable Member member, Beats.Stored stored, boolean drained) {
+        Beat beat = stored.beat();
+        if (beat.verdict() != null) {
+            return beat.state().text();
+        }
+        if (!stored.isRunning()) {
+            return "lapsed";
+        }
+        if (member == null || !member.incarnation().equals(beat.incarnation())) {
+            return "joining";
+        }
+        if (drained) {
+            return beat.load().slots() == 0 ? "drained" : BoxState.DRAINING.text();
+        }
+        return beat.state().text();
+    }
+}

@@ -1,0 +1,54 @@
+package lamplighter.protocol.operator.status;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.catalog.Catalog;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.hosts.Assignment;
+
+/** Every live hostname with how it stands, in alphabetical order, and every box. */
+public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
+    public record Entry(Row row, SlotStatus standing) {}
+
+    public static CompletableFuture<Listing> read(Context context, Progress progress) {
+        return Session.once(
+                context,
+                session -> liveRows(session)
+                        .thenCompose(rows -> session.rosterEvenIfHalted()
+                                .thenCompose(_ -> OwnerSurvey.begin(session, progress))
+                                .thenCompose(survey -> survey.resolve(Integer.MAX_VALUE)
+                                        .thenApply(_ -> new Listing(
+                                                rows.stream()
+                                                        .map(row -> new Entry(
+                                                                row, requireNonNull(survey.standing(row.slot()))))
+                                                        .toList(),
+                                                survey.boxes())))));
+    }
+
+    /** The app of every hostname, in alphabetical order. One that is moving has the app that it is going to. */
+    public static CompletableFuture<List<Assignment>> assignments(Context context) {
+        return Session.once(context, Listing::catalog)
+                .thenApply(read -> Stream.concat(read.rows().filter(Row::isLive), read.moving().stream())
+                        .sorted(Row.BY_KEY)
+                        .map(row -> new Assignment(row.hostname(), row.isLive() ? row.app() : row.movingTo()))
+                        .toList());
+    }
+
+    private static CompletableFuture<List<Row>> liveRows(Session session) {
+        return catalog(session)
+                .thenApply(read ->
+                        read.rows().filter(Row::isLive).sorted(Row.BY_KEY).toList());
+    }
+
+    private static CompletableFuture<Catalog> catalog(Session session) {
+        var catalog = session.catalogs().read(PageRef.namePages());
+        return session.rosterEvenIfHalted().thenCompose(_ -> catalog);
+    }
+}

@@ -1,0 +1,192 @@
+package lamplighter.protocol.operator.status;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out who serves each slot, from the roster and the beats.
+ *
+ * <p>A beat carries a digest of the slots that its box holds. Where that matches the slots of which the box is the
+ * heir, the beat settles all of them. Only the remaining slots are <em>doubtful</em>, and have their bindings read: in
+ * a quiet fleet, none.
+ */
+final class OwnerSurvey {
+    private final Session session;
+
+    private final Progress progress;
+    private final SortedMap<String, Beats.Stored> beats = new TreeMap<>();
+    private final Map<Integer, SlotStatus> byMatchingHeir = new HashMap<>();
+    private final SortedMap<Integer, SlotStatus> byBinding = new TreeMap<>();
+    private final List<Integer> doubtful = new ArrayList<>();
+    private Roster roster;
+    private int moving;
+
+    private OwnerSurvey(Session session, Roster roster, Progress progress) {
+        this.session = session;
+        this.roster = roster;
+        this.progress = progress;
+    }
+
+    /** Reads the beats of the members of the roster last read, and of any box that waits to join. */
+    static CompletableFuture<OwnerSurvey> begin(Session session, Progress progress) {
+        var survey = new OwnerSurvey(session, session.rosters().roster(), progress);
+        return Futures.list(session.context(), Beat.PREFIX)
+                .thenCompose(survey::readListed)
+                .thenApply(_ -> survey.compare());
+    }
+
+    /** Reads the bindings of up to that many doubtful slots. */
+    CompletableFuture<Void> resolve(int most) {
+        var some = new ArrayList<Integer>();
+        while (some.size() < most && !doubtful.isEmpty()) {
+            some.add(doubtful.removeLast());
+        }
+        if (some.isEmpty()) {
+            return Futures.done();
+        }
+        var slots = new Slots(session, Progress.NONE);
+        var bindings = new TreeMap<Integer, Optional<Slots.Stored>>();
+        return session.pace()
+                .each(
+                        some,
+                        "Reading bindings",
+                        progress,
+                        slot -> slots.find(slot).thenAccept(found -> bindings.put(slot, found)))
+                .thenCompose(_ -> session.rosterEvenIfHalted())
+                .thenAccept(newer -> bindings.forEach((slot, found) -> judge(slot, found, newer)));
+    }
+
+    /** Catches up with a fleet that is moving: a box's next beat may settle all of its slots in one read. */
+    CompletableFuture<OwnerSurvey> reconsider() {
+        roster = session.rosters().roster();
+        compare();
+        return readBeats(roster.members().stream()
+                        .filter(member -> !byMatchingHeir.containsKey(member.number()))
+                        .map(Member::box)
+                        .toList())
+                .thenApply(_ -> compare());
+    }
+
+    /** Null while the slot is doubtful. */
+    @Nullable
+    SlotStatus standing(int slot) {
+        if (roster.halt() != null) {
+            return SlotStatus.dark("the fleet is halted: " + roster.halt(), null);
+        }
+        if (roster.members().isEmpty()) {
+            return SlotStatus.dark("no box is running", null);
+        }
+        if (slot >= roster.slots()) {
+            return SlotStatus.dark("it has only just been added", null);
+        }
+        SlotStatus read = byBinding.get(slot);
+        return read != null ? read : byMatchingHeir.get(roster.heirNumber(slot));
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    int doubtful() {
+        return doubtful.size();
+    }
+
+    /** Slots that were found not to be with their heirs. */
+    int moving() {
+        return moving;
+    }
+
+    List<BoxReport> boxes() {
+        var names = new TreeSet<>(beats.keySet());
+        var members = new HashMap<String, Member>();
+        roster.members().forEach(member -> members.put(member.box(), member));
+        names.addAll(members.keySet());
+        names.addAll(roster.drained());
+        return names.stream()
+                .map(name -> BoxReport.of(
+                        name,
+                        members.get(name),
+                        beats.get(name),
+                        roster.drained().contains(name)))
+                .toList();
+    }
+
+    private CompletableFuture<Void> readListed(ListResult.Page listing) {
+        var names = new TreeSet<String>();
+        roster.members().forEach(member -> names.add(member.box()));
+        listing.entries().stream()
+                .filter(entry -> Beat.signalOfSize(entry.size()) != BoxState.SEALED.signal())
+                .forEach(entry -> names.add(entry.key().substring(Beat.PREFIX.length())));
+        return readBeats(names);
+    }
+
+    private CompletableFuture<Void> readBeats(Collection<String> names) {
+        return session.pace()
+                .each(
+                        names,
+                        "Reading beats",
+                        progress,
+                        box -> new Beats(session)
+                                .read(box)
+                                .thenAccept(stored -> stored.ifPresent(beat -> beats.put(box, beat))));
+    }
+
+    private OwnerSurvey compare() {
+        byMatchingHeir.clear();
+        var due = new HashMap<Integer, Long>();
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            due.merge(roster.heirNumber(slot), Beat.Load.digestOf(slot), Long::sum);
+        }
+        for (Member member : roster.members()) {
+            Beats.Stored stored = beats.get(member.box());
+            if (stored != null
+                    && stored.beat().incarnation().equals(member.incarnation())
+                    && stored.beat().load().digest() == due.getOrDefault(member.number(), 0L)) {
+                byMatchingHeir.put(member.number(), SlotStatus.ownedBy(member, stored));
+            }
+        }
+        doubtful.clear();
+        IntStream.range(0, roster.slots())
+                .filter(slot -> standing(slot) == null)
+                .forEach(doubtful::add);
+        // Heirs claim in order. Reading in that order too would follow them, and never meet a dark slot.
+        Collections.shuffle(doubtful, session.context().random());
+        return this;
+    }
+
+    private void judge(int slot, Optional<Slots.Stored> found, Roster newer) {
+        SlotStatus standing = found.map(stored -> SlotStatus.of(
+                        stored.binding(),
+                        newer,
+                        // One admitted since the beats were read has just beaten.
+                        member -> member.admitted() > roster.epoch()
+                                ? new SlotStatus(member, "", null)
+                                : SlotStatus.ownedBy(member, beats.get(member.box()))))
+                .orElseGet(() -> SlotStatus.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
+        byBinding.put(slot, standing);
+        if (standing.server() == null || standing.server().number() != newer.heirNumber(slot)) {
+            moving++;
+        }
+    }
+}

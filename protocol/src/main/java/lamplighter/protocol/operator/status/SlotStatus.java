@@ -1,0 +1,77 @@
+package lamplighter.protocol.operator.status;
+
+import java.util.function.Function;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Departure;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one slot stands: served by a member, or dark for a reason.
+ *
+ * @param server the member that serves it, or null if it is dark
+ * @param since when it went dark, if that is known
+ */
+public record SlotStatus(
+        @Nullable Member server, String whyDark, @Nullable StoreTime since) {
+    public boolean isDark() {
+        return server == null;
+    }
+
+    static SlotStatus dark(String why, @Nullable StoreTime since) {
+        return new SlotStatus(null, why, since);
+    }
+
+    /** Of a slot that this member owns. A beat of a later incarnation means that it is sealed, and about to leave. */
+    static SlotStatus ownedBy(Member member, Beats.@Nullable Stored stored) {
+        String box = member.box();
+        if (stored == null) {
+            return dark("the beat of its owner " + box + " is missing or corrupt", null);
+        }
+        Beat beat = stored.beat();
+        if (!beat.incarnation().equals(member.incarnation())) {
+            return dark("its owner " + box + " has restarted", null);
+        }
+        if (beat.verdict() != null) {
+            return dark("its owner %s is %s (%s)".formatted(box, beat.state().text(), beat.cause()), stored.modified());
+        }
+        if (!stored.isRunning()) {
+            return dark(
+                    "its owner %s has not beaten for %s, and its lease of %s has run out"
+                            .formatted(box, Spans.text(stored.age()), Spans.text(beat.lease())),
+                    new StoreTime(stored.modified().epochMillis() + beat.leaseMillis()));
+        }
+        return new SlotStatus(member, "", null);
+    }
+
+    /** @param roster read after the binding, so that it knows the owner if the owner is alive (rule 8) */
+    static SlotStatus of(Binding binding, Roster roster, Function<Member, SlotStatus> ownedBy) {
+        Owner owner = binding.owner();
+        Member heir = roster.heir(binding.slot());
+        String next = heir != null
+                ? heir.box() + " has yet to claim it"
+                : roster.members().isEmpty() ? "no box is running" : "no box has been chosen for it yet";
+        if (owner == null) {
+            String past = binding.generation() == 0
+                    ? "it has never had an owner"
+                    : "it was released (" + binding.cause() + ")";
+            return dark(past + ", and " + next, binding.since());
+        }
+        Member member = roster.member(owner.number());
+        if (member != null && !roster.hasLeft(owner)) {
+            return ownedBy.apply(member);
+        }
+        Departure departure = roster.departure(owner.incarnation());
+        return departure == null
+                ? dark("its owner %s has left, and %s".formatted(owner.box(), next), null)
+                : dark(
+                        "its owner %s has left (%s), and %s".formatted(owner.box(), departure.cause(), next),
+                        departure.at());
+    }
+}

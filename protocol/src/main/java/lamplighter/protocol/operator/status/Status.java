@@ -1,0 +1,94 @@
+package lamplighter.protocol.operator.status;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.catalog.Catalog;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.StoreTime;
+
+/**
+ * Whether every hostname has a live owner. A quiet fleet costs one read per box and no binding.
+ *
+ * @param darkHostnames a lower bound if some slots are unread
+ * @param movingSlots slots that are not yet with their heirs
+ * @param unreadSlots doubtful slots that were left unread, because the answer was already no
+ * @param examples the first few dark hostnames
+ */
+public record Status(
+        Roster roster,
+        CatalogHead catalog,
+        List<BoxReport> boxes,
+        long darkHostnames,
+        int movingSlots,
+        int unreadSlots,
+        List<Listing.Entry> examples,
+        StoreTime now) {
+    /** Bindings read between two looks at whether a dark hostname has turned up. */
+    private static final int ROUND = 512;
+
+    private static final int EXAMPLES = 5;
+
+    public static CompletableFuture<Status> read(Context context, Progress progress) {
+        return Session.once(context, session -> {
+            var head = session.catalogs().head();
+            // The catalog comes first: its slots were opened before it was written.
+            return head.handle((_, _) -> true)
+                    .thenCompose(_ -> session.rosterEvenIfHalted())
+                    .thenCompose(_ -> head)
+                    .thenCompose(catalog -> OwnerSurvey.begin(session, progress)
+                            .thenCompose(survey -> round(session, survey, catalog)));
+        });
+    }
+
+    public boolean allServed() {
+        return darkHostnames == 0 && roster.halt() == null;
+    }
+
+    /** Whether every slot is also where the roster wants it. */
+    public boolean settled() {
+        return allServed() && movingSlots == 0 && unreadSlots == 0;
+    }
+
+    private static CompletableFuture<Status> round(Session session, OwnerSurvey survey, Catalog earlier) {
+        return survey.resolve(ROUND).thenCompose(_ -> {
+            var dark = new HashMap<Integer, SlotStatus>();
+            for (int slot = 0; slot < survey.roster().slots(); slot++) {
+                SlotStatus standing = survey.standing(slot);
+                if (standing != null && standing.isDark()) {
+                    dark.put(slot, standing);
+                }
+            }
+            IntStream pages = dark.keySet().stream().mapToInt(PageRef::ofSlot);
+            return session.catalogs().pages(earlier, pages, null).thenCompose(catalog -> {
+                List<Row> rows = catalog.liveIn(dark.keySet());
+                if (rows.isEmpty() && survey.doubtful() > 0) {
+                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog));
+                }
+                List<Listing.Entry> examples = rows.stream()
+                        .limit(EXAMPLES)
+                        .map(row -> new Listing.Entry(row, requireNonNull(dark.get(row.slot()))))
+                        .toList();
+                return completedFuture(new Status(
+                        survey.roster(),
+                        catalog.head(),
+                        survey.boxes(),
+                        rows.size(),
+                        survey.moving(),
+                        survey.doubtful(),
+                        examples,
+                        session.rosters().storeNow()));
+            });
+        });
+    }
+}

@@ -1,0 +1,166 @@
+package lamplighter.protocol.operator.hosts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import lamplighter.protocol.Bench;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Desk;
+import lamplighter.protocol.catalog.CatalogFollower;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.Page;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.hosts.HostChanges.Collected;
+import lamplighter.protocol.ownership.Binding;
+import org.junit.jupiter.api.Test;
+
+class TombstoneCollectorTest {
+    private static final String SHOP = "shop.example";
+
+    private Desk desk = new Desk(1, 4);
+
+    @Test
+    void aForgottenHostnameComesBackHigherInAnySlot() {
+        long before = forgetAHostnameThatHasOftenMoved();
+
+        for (int slot = 0; slot < 4; slot++) {
+            assertThat(Binding.decode(slot, desk.bench.body(Binding.key(slot))).orElseThrow())
+                    .as("no writer needs to know of the horizon")
+                    .matches(binding ->
+                            binding.generation() > before || binding.order().floor() >= before);
+        }
+        desk.add(SHOP, null);
+        assertThat(desk.serving(SHOP).generation()).isGreaterThan(before);
+    }
+
+    @Test
+    void alsoInASlotThatTheCollectionDidNotCover() {
+        desk = new Desk(1, CatalogHead.MAX_SLOTS);
+        long before = forgetAHostnameThatHasOftenMoved();
+
+        desk.add(SHOP, null);
+
+        assertThat(desk.serving(SHOP).generation()).isGreaterThan(before);
+    }
+
+    @Test
+    void neitherItNorALaterRecoveryOpensTheUnusedSlots() {
+        desk = new Desk(1, 100);
+        forgetAHostnameThatHasOftenMoved();
+        assertThat(desk.status().roster().slots()).isOne();
+
+        desk.recover();
+
+        assertThat(desk.status().roster().slots()).isOne();
+    }
+
+    @Test
+    void anEdgeThatMissedTheRemovalReachesNoApp() {
+        desk.add(SHOP, null);
+        desk.startBoxes("a");
+        Row row = desk.rows().getFirst();
+        long stale = desk.head().version();
+        desk.remove(SHOP);
+        assertThat(desk.admitting(row, stale)).isNotEmpty();
+
+        collect();
+        desk.settle();
+
+        assertThat(desk.admitting(row, stale)).isEmpty();
+    }
+
+    @Test
+    void anAppThatHasStateIsKept() {
+        desk.add(Desk.numbered("a", 8));
+        desk.add("alias.example", "a1.example");
+        desk.startBoxes("a");
+        desk.commit("a0.example", "orders");
+        desk.commit("a1.example", "posts");
+        desk.remove("a0.example", "a4.example", "alias.example");
+
+        assertThat(collect()).isEqualTo(new Collected(2, 1));
+
+        assertThatThrownBy(() -> desk.add("a0.example", null)).hasMessageContaining("keeps its state");
+        desk.add("a0.example", "a0.example");
+        assertThat(desk.state("a0.example")).isEqualTo("orders");
+        assertThat(desk.state("a1.example")).isEqualTo("posts");
+    }
+
+    @Test
+    void aCollectionThatWasInterruptedIsTakenUpAndHandsNothingOverTwice() {
+        desk = new Desk(1, 100);
+        desk.add(Desk.numbered("a", 100));
+        desk.startBoxes("a");
+        desk.remove("a1.example", "a99.example");
+        Bench.Machine operator = desk.bench.machine("interrupted");
+        var _ = new HostChanges(operator.context()).collect(1, Progress.NONE);
+        desk.bench.runUntil(() -> generationOf(0) > 1000);
+        operator.kill();
+        long once = generationOf(0);
+        desk.remove("a2.example");
+
+        assertThat(collect()).as("the later removal is not fenced").isEqualTo(new Collected(2, 1));
+        assertThat(generationOf(0)).isEqualTo(once);
+    }
+
+    @Test
+    void withNothingToForgetNothingIsDisturbed() {
+        desk.add(SHOP, null);
+        desk.startBoxes("a");
+        long before = generationOf(0);
+
+        assertThat(collect()).isEqualTo(new Collected(0, 0));
+        assertThat(generationOf(0)).isEqualTo(before);
+    }
+
+    @Test
+    void anEdgeCollectsByItselfOnceThereAreMany() {
+        desk.add(SHOP, null);
+        desk.startBoxes("a");
+        Context edge = desk.bench.context("edge");
+        var follower = new CatalogFollower(edge, () -> {});
+        follower.start();
+        new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
+        List<Assignment> churn = Desk.numbered("preview", 101_000);
+        desk.add(churn);
+        desk.remove(churn.stream().map(Assignment::hostname).toArray(String[]::new));
+
+        desk.bench.runFor(Duration.ofMinutes(10));
+
+        assertThat(follower.tombstones()).isLessThan(5);
+        assertThat(follower.rows()).extracting(Row::hostname).containsExactly(SHOP);
+        assertThat(desk.head().pages().stream().flatMap(this::stored).count()).isLessThan(10);
+    }
+
+    private long forgetAHostnameThatHasOftenMoved() {
+        desk.add(SHOP, null);
+        desk.startBoxes("a");
+        for (int i = 0; i < 3; i++) {
+            desk.remove(SHOP);
+            desk.add(SHOP, SHOP);
+        }
+        long generation = desk.serving(SHOP).generation();
+        desk.remove(SHOP);
+        assertThat(collect()).isEqualTo(new Collected(1, 0));
+        return generation;
+    }
+
+    private Collected collect() {
+        return desk.bench.await(desk.changes.collect(1, Progress.NONE));
+    }
+
+    private long generationOf(int slot) {
+        return Binding.decode(slot, desk.bench.body(Binding.key(slot)))
+                .orElseThrow()
+                .generation();
+    }
+
+    private Stream<Row> stored(PageRef page) {
+        return Page.decode(page, desk.bench.body(page.key())).rows();
+    }
+}
