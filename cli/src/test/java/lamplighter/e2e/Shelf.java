@@ -22,8 +22,8 @@ import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
-import lamplighter.s3.S3Config;
 
 /** A cluster's stored objects, for tests that inspect or damage them. */
 public final class Shelf implements AutoCloseable {
@@ -36,9 +36,8 @@ public final class Shelf implements AutoCloseable {
     private final Node node;
 
     Shelf(String endpoint) {
-        var aws = new AwsEnvironment(KEYS);
-        var config = new S3Config(
-                Location.parse(Cluster.BUCKET), URI.create(endpoint), aws.region(), aws.credentials(), null, false);
+        var config =
+                new AwsEnvironment(KEYS).config(Location.parse(Cluster.BUCKET), URI.create(endpoint), Dialect.PLAIN);
         node = new Node(Role.CLI, "test", config, Clock.systemUTC());
     }
 
@@ -81,9 +80,7 @@ public final class Shelf implements AutoCloseable {
     }
 
     public void createBucket() {
-        node.createBucket().ifPresent(failure -> {
-            throw new IllegalStateException(failure.reason());
-        });
+        node.bucketAdmin().createIfMissing();
     }
 
     @Override

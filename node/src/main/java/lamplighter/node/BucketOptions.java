@@ -4,6 +4,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
 import lamplighter.s3.S3Config;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,30 @@ public final class BucketOptions {
             description = "Sends entity tags without quotes, as some releases of Ceph need.")
     private boolean bareTags;
 
+    @Option(
+            names = "--virtual-host",
+            hidden = true,
+            description = "Names the bucket in the endpoint's host, not in the path.")
+    private boolean virtualHost;
+
+    @Option(
+            names = "--sse",
+            hidden = true,
+            paramLabel = "KIND",
+            description = "Asks for server-side encryption: AES256, aws:kms or aws:kms:dsse.")
+    private @Nullable String encryption;
+
+    @Option(names = "--sse-kms-key-id", hidden = true, paramLabel = "KEY", description = "The key for --sse aws:kms.")
+    private @Nullable String kmsKey;
+
     public Location location() {
         return location;
     }
 
     public S3Config config() {
         try {
-            return new AwsEnvironment(System.getenv()).config(location, endpoint, bareTags);
+            return new AwsEnvironment(System.getenv())
+                    .config(location, endpoint, new Dialect(bareTags, virtualHost, encryption, kmsKey));
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), "In the AWS settings: " + e.getMessage(), e);
         }
@@ -58,6 +76,15 @@ public final class BucketOptions {
         }
         if (bareTags) {
             arguments.add("--bare-etags");
+        }
+        if (virtualHost) {
+            arguments.add("--virtual-host");
+        }
+        if (encryption != null) {
+            arguments.add("--sse=" + encryption);
+        }
+        if (kmsKey != null) {
+            arguments.add("--sse-kms-key-id=" + kmsKey);
         }
         return arguments;
     }

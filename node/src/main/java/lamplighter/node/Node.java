@@ -3,14 +3,13 @@ package lamplighter.node;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.security.SecureRandom;
 import java.time.Clock;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Events;
 import lamplighter.protocol.bucket.Bucket;
-import lamplighter.protocol.bucket.Failure;
+import lamplighter.s3.BucketAdmin;
 import lamplighter.s3.S3Bucket;
 import lamplighter.s3.S3Config;
 
@@ -57,9 +56,8 @@ public final class Node implements AutoCloseable {
         return start(reply -> reply.accept(question.get()));
     }
 
-    /** Makes the bucket if it is missing, and waits. Empty once it exists. */
-    public Optional<Failure> createBucket() {
-        return start(s3::createIfMissing).join();
+    public BucketAdmin bucketAdmin() {
+        return s3.admin();
     }
 
     @Override

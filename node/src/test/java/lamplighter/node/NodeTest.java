@@ -20,8 +20,8 @@ import java.util.concurrent.locks.LockSupport;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
-import lamplighter.s3.S3Config;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -35,8 +35,8 @@ class NodeTest {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             endpoint = URI.create("http://127.0.0.1:" + socket.getLocalPort());
         }
-        var keys = new AwsEnvironment(System.getenv()).credentials();
-        var config = new S3Config(Location.parse("s3://fleet"), endpoint, "us-east-1", keys, null, false);
+
+        var config = new AwsEnvironment(System.getenv()).config(Location.parse("s3://fleet"), endpoint, Dialect.PLAIN);
         return new Node(Role.BOX, "b1", config, Clock.systemUTC());
     }
 

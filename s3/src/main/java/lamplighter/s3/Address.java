@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param bucketPath {@code /NAME} in path style, and empty when the host names the bucket
  */
 record Address(boolean tls, String host, int port, String bucketPath) {
-    static Address of(String bucket, @Nullable URI endpoint, String region) {
+    static Address of(String bucket, @Nullable URI endpoint, String region, boolean virtualHost) {
         if (endpoint == null) {
             String host = "s3." + region + (region.startsWith("cn-") ? ".amazonaws.com.cn" : ".amazonaws.com");
             // AWS's wildcard certificate covers one label, so a name with dots must stay in the path.
@@ -21,7 +21,14 @@ record Address(boolean tls, String host, int port, String bucketPath) {
         }
         boolean tls = endpoint.getScheme().equalsIgnoreCase("https");
         int port = endpoint.getPort() != -1 ? endpoint.getPort() : defaultPort(tls);
-        return new Address(tls, endpoint.getHost().toLowerCase(Locale.ROOT), port, "/" + bucket);
+        String host = endpoint.getHost().toLowerCase(Locale.ROOT);
+        if (!virtualHost) {
+            return new Address(tls, host, port, "/" + bucket);
+        }
+        if (host.startsWith("[") || host.matches("[0-9.]+")) {
+            throw new IllegalArgumentException("--virtual-host needs an endpoint with a name, not " + host);
+        }
+        return new Address(tls, bucket + "." + host, port, "");
     }
 
     private static int defaultPort(boolean tls) {

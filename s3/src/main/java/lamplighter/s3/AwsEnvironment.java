@@ -48,10 +48,20 @@ public record AwsEnvironment(Map<String, String> variables) {
     }
 
     /** How to reach the bucket. An endpoint that is given wins over the environment's. */
-    public S3Config config(Location location, @Nullable URI given, boolean bareTags) {
+    public S3Config config(Location location, @Nullable URI given, Dialect dialect) {
         URI endpoint = given != null ? given : endpoint().orElse(null);
+        String region = region();
+        Proxy proxy = proxy(Address.of(location.bucket(), endpoint, region, dialect.virtualHost()));
         return new S3Config(
-                location, endpoint, region(), credentials(), caBundle().orElse(null), bareTags);
+                location, endpoint, region, this::credentials, caBundle().orElse(null), proxy, dialect);
+    }
+
+    private @Nullable Proxy proxy(Address store) {
+        return !store.tls()
+                        || Proxy.isExempt(
+                                store, variable("no_proxy", "NO_PROXY").orElse(""))
+                ? null
+                : variable("https_proxy", "HTTPS_PROXY").map(Proxy::parse).orElse(null);
     }
 
     public Optional<URI> endpoint() {

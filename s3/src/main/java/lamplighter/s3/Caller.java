@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
 import java.security.cert.CertificateException;
 import java.time.Clock;
 import java.time.Duration;
@@ -29,7 +30,7 @@ final class Caller {
     /** Just inside the 10 s that {@link lamplighter.protocol.bucket.Bucket} promises. */
     static final Duration TIMEOUT = Duration.ofMillis(9500);
 
-    /** The SDK's providers renew minutes before expiry, and only when asked. */
+    /** Credentials are renewed only when they are asked for. */
     private static final Duration CREDENTIALS_FRESH = Duration.ofSeconds(30);
 
     private final EventLoop loop;
@@ -39,6 +40,7 @@ final class Caller {
     private final Clock clock;
     private final Connections connections;
     private final Copies copies = new Copies();
+    private final RenewedCredentials renewed;
     private final Lookup<AwsCredentials> credentials;
 
     Caller(EventLoop loop, S3Config config, String userAgent, Clock clock) {
@@ -46,9 +48,10 @@ final class Caller {
         this.userAgent = userAgent;
         this.clock = clock;
         region = config.region();
-        address = Address.of(config.location().bucket(), config.endpoint(), region);
-        connections = new Connections(loop, address, config.caBundle());
-        credentials = new Lookup<>(loop, CREDENTIALS_FRESH, config.credentials()::resolveCredentials);
+        address = config.address();
+        connections = new Connections(loop, config, InetAddress::getAllByName);
+        renewed = new RenewedCredentials(config.credentials(), clock);
+        credentials = new Lookup<>(loop, CREDENTIALS_FRESH, renewed::resolve);
         // On a timer, since a guard makes no call for weeks and then needs its one call to work.
         var _ = loop.scheduleWithFixedDelay(
                 () -> {
@@ -61,6 +64,7 @@ final class Caller {
 
     /** Exactly one of the two is called, on the loop. */
     void call(Request request, Consumer<Reply> answered, Consumer<Failure> failed) {
+        Future<AwsCredentials> identity = credentials.get();
         Promise<Reply> reply = loop.newPromise();
         Future<?> timeout = loop.schedule(() -> timeOut(reply), TIMEOUT.toMillis(), MILLISECONDS);
         var _ = reply.addListener(_ -> {
@@ -70,13 +74,13 @@ final class Caller {
                 return;
             }
             if (reply.getNow().status() == 400 || reply.getNow().status() == 403) {
+                renewed.rejected(identity.getNow());
                 credentials.doubt();
             }
             answered.accept(reply.getNow());
         });
         copies.add(request, reply);
 
-        Future<AwsCredentials> identity = credentials.get();
         var _ = identity.addListener(_ -> {
             if (!identity.isSuccess()) {
                 reply.tryFailure(identity.cause());

@@ -11,17 +11,20 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, carrying one call at a time. It is used again only after a whole, well-formed reply. */
 final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     private final Channel channel;
+    private final InetAddress address;
     private final Consumer<Connection> whenIdle;
     private @Nullable Promise<Reply> call;
 
-    Connection(Channel channel, Consumer<Connection> whenIdle) {
+    Connection(Channel channel, InetAddress address, Consumer<Connection> whenIdle) {
         this.channel = channel;
+        this.address = address;
         this.whenIdle = whenIdle;
     }
 
@@ -39,6 +42,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         }
     }
 
+    InetAddress address() {
+        return address;
+    }
+
     boolean isOpen() {
         return channel.isActive();
     }
@@ -54,14 +61,16 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
             fail(new IOException("the reply is not valid HTTP, or was cut short"));
         } else if (response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             call = null;
-            // MinIO hangs up after a 412 without saying that it will, and the next call would be lost.
-            if (HttpUtil.isKeepAlive(response) && response.status().code() != 412) {
+            var reply =
+                    new Reply(response.status().code(), response.headers(), ByteBufUtil.getBytes(response.content()));
+            // MinIO hangs up after a 412 without saying that it will, and the next call would be lost. Behind a load
+            // balancer, only a new connection can get away from a server that fails.
+            if (HttpUtil.isKeepAlive(response) && reply.status() != 412 && !reply.isServerFault()) {
                 whenIdle.accept(this);
             } else {
                 close();
             }
-            waiting.trySuccess(
-                    new Reply(response.status().code(), response.headers(), ByteBufUtil.getBytes(response.content())));
+            waiting.trySuccess(reply);
         }
     }
 

@@ -19,17 +19,23 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connections to one store. No call waits for another: it takes the connection that was used last, or opens one.
- * Taking the last lets the others grow old and close, so a quiet node keeps one or two.
+ * Taking the last lets the others grow old and close, so a quiet node keeps one or two. A connection is passed over if
+ * the store has a better address than its own ({@link AddressHealth}).
  */
 final class Connections {
     /** The largest reply, well above a listing of 1,000 keys and any object of ours. */
@@ -42,41 +48,36 @@ final class Connections {
     private static final int CONNECT_TIMEOUT_MS = 3000;
     private static final Duration DNS_FRESH = Duration.ofSeconds(5);
 
+    /** May block. */
+    interface Resolver {
+        InetAddress[] addressesOf(String host) throws UnknownHostException;
+    }
+
     private record Idle(Connection connection, long sinceNanos) {}
 
     private final EventLoop loop;
     private final Address address;
+    private final @Nullable SslContext tls;
+    private final @Nullable Proxy proxy;
     private final Bootstrap bootstrap;
+    private final AddressHealth health = new AddressHealth();
     private final Lookup<InetAddress[]> hosts;
     private final Deque<Idle> idle = new ArrayDeque<>();
     private boolean sweepDue;
-    private int nextHost;
 
-    Connections(EventLoop loop, Address address, @Nullable Path caBundle) {
+    Connections(EventLoop loop, S3Config config, Resolver resolver) {
         this.loop = loop;
-        this.address = address;
-        hosts = new Lookup<>(loop, DNS_FRESH, () -> InetAddress.getAllByName(address.host()));
-        SslContext tls = address.tls() ? tls(caBundle) : null;
+        address = config.address();
+        proxy = config.proxy();
+        String host = proxy == null ? address.host() : proxy.host();
+        hosts = new Lookup<>(loop, DNS_FRESH, () -> resolver.addressesOf(host));
+        tls = address.tls() ? tls(config.caBundle()) : null;
         bootstrap = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 // Replies end up on the heap anyway, and a pool would hold its arenas in every idle agent.
-                .option(ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)))
-                .handler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        if (tls != null) {
-                            channel.pipeline()
-                                    .addLast(tls.newHandler(channel.alloc(), address.peerName(), address.port()));
-                        }
-                        channel.pipeline()
-                                .addLast(
-                                        new HttpClientCodec(),
-                                        new HttpObjectAggregator(MAX_REPLY_BYTES),
-                                        new Connection(channel, Connections.this::keep));
-                    }
-                });
+                .option(ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)));
     }
 
     private static SslContext tls(@Nullable Path caBundle) {
@@ -90,17 +91,10 @@ final class Connections {
     }
 
     void send(FullHttpRequest request, Promise<Reply> reply) {
-        for (Idle last = idle.pollLast(); last != null; last = idle.pollLast()) {
-            if (last.connection().isOpen() && !isOld(last)) {
-                last.connection().send(request, reply);
-                return;
-            }
-            last.connection().close();
-        }
         Future<InetAddress[]> found = hosts.get();
         var _ = found.addListener(_ -> {
             if (found.isSuccess()) {
-                connect(found.getNow(), request, reply);
+                send(health.bestFirst(found.getNow()), request, reply);
             } else {
                 reply.tryFailure(found.cause());
             }
@@ -113,20 +107,82 @@ final class Connections {
         idle.clear();
     }
 
-    private void connect(InetAddress[] choices, FullHttpRequest request, Promise<Reply> reply) {
-        int choice = nextHost;
-        ChannelFuture connected = bootstrap.connect(choices[Math.floorMod(choice, choices.length)], address.port());
+    private void send(List<InetAddress> choices, FullHttpRequest request, Promise<Reply> reply) {
+        for (Iterator<Idle> newest = idle.descendingIterator(); newest.hasNext(); ) {
+            Idle next = newest.next();
+            Connection connection = next.connection();
+            if (!connection.isOpen() || isOld(next)) {
+                newest.remove();
+                connection.close();
+            } else if (health.isAsGood(connection.address(), choices.getFirst())) {
+                newest.remove();
+                judge(connection.address(), reply);
+                connection.send(request, reply);
+                return;
+            }
+        }
+        connect(choices, request, reply);
+    }
+
+    /** A call that could not connect has sent nothing, so it goes on to the next address. */
+    private void connect(List<InetAddress> choices, FullHttpRequest request, Promise<Reply> reply) {
+        InetAddress choice = choices.getFirst();
+        Promise<Reply> attempt = loop.newPromise();
+        judge(choice, attempt);
+        ChannelFuture connected = open(choice);
         var _ = connected.addListener(_ -> {
-            if (!connected.isSuccess()) {
-                nextHost = choice + 1;
-                hosts.doubt();
-                reply.tryFailure(connected.cause());
-            } else if (reply.isDone()) {
+            if (connected.isSuccess() && reply.isDone()) {
+                attempt.cancel(false);
                 var _ = connected.channel().close();
-            } else {
+            } else if (connected.isSuccess()) {
+                var _ = reply.addListener(new PromiseNotifier<>(false, attempt));
                 connected.channel().pipeline().get(Connection.class).send(request, reply);
+            } else {
+                attempt.setFailure(connected.cause());
+                if (choices.size() > 1 && !reply.isDone()) {
+                    connect(choices.subList(1, choices.size()), request, reply);
+                } else {
+                    reply.tryFailure(connected.cause());
+                }
             }
         });
+    }
+
+    /** An address is marked down as soon as a call stalls there, so that the call's next copy goes elsewhere. */
+    private void judge(InetAddress used, Future<Reply> call) {
+        Future<?> stalled = loop.schedule(() -> health.failed(used), Copies.STALLED.toNanos(), NANOSECONDS);
+        var _ = call.addListener(_ -> {
+            boolean prompt = stalled.cancel(false);
+            if (call.isSuccess() && !call.getNow().isServerFault()) {
+                health.answered(used);
+            } else if (prompt) {
+                health.failed(used);
+                hosts.doubt();
+            }
+        });
+    }
+
+    private ChannelFuture open(InetAddress choice) {
+        Bootstrap one = bootstrap.clone().handler(new ChannelInitializer<SocketChannel>() {
+            @Override
+            protected void initChannel(SocketChannel channel) {
+                if (proxy != null) {
+                    channel.pipeline().addLast(proxy.tunnel(new InetSocketAddress(choice, proxy.port())));
+                }
+                if (tls != null) {
+                    channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.peerName(), address.port()));
+                }
+                channel.pipeline()
+                        .addLast(
+                                new HttpClientCodec(),
+                                new HttpObjectAggregator(MAX_REPLY_BYTES),
+                                new Connection(channel, choice, Connections.this::keep));
+            }
+        });
+        // A proxy looks the store's name up itself.
+        return proxy == null
+                ? one.connect(choice, address.port())
+                : one.disableResolver().connect(InetSocketAddress.createUnresolved(address.peerName(), address.port()));
     }
 
     private void keep(Connection connection) {

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeoutException;
  */
 final class Copies {
     /** Calls that come closer together than this are no resends. */
-    private static final Duration STALLED = Duration.ofMillis(400);
+    static final Duration STALLED = Duration.ofMillis(400);
 
     private record Sent(Promise<Reply> reply, long nanos) {}
 

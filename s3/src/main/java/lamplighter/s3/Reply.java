@@ -1,11 +1,8 @@
 package lamplighter.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.util.Objects;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.bucket.Failure.Kind;
@@ -19,6 +16,10 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
     static final class Malformed extends RuntimeException {
         Malformed(String message) {
             super(message);
+        }
+
+        Failure failure() {
+            return new Failure(Kind.REJECTED, "the reply is not S3's: " + getMessage());
         }
     }
 
@@ -41,13 +42,23 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
         return time(HttpHeaderNames.LAST_MODIFIED);
     }
 
-    String text() {
-        return new String(body, UTF_8);
-    }
-
     /** S3's name for the error, or empty. */
     String code() {
-        return Objects.requireNonNullElse(Xml.text(text(), "Code"), "");
+        return errorField("Code");
+    }
+
+    /** Empty if the body is not S3's, like the page of a proxy. */
+    private String errorField(String name) {
+        try {
+            return Xml.text(Xml.parse(body), name);
+        } catch (Malformed _) {
+            return "";
+        }
+    }
+
+    /** Whether another of the store's servers might have done better. A throttle is the whole bucket's. */
+    boolean isServerFault() {
+        return status >= 500 && failure().kind() == Kind.UNAVAILABLE;
     }
 
     /** Only the store's own word counts: a bare 404 from a misrouted proxy must not look like a lost object. */
@@ -57,7 +68,7 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
 
     Failure failure() {
         String code = code();
-        String message = Objects.requireNonNullElse(Xml.text(text(), "Message"), "");
+        String message = errorField("Message");
         String reason = (status + " " + code).strip()
                 + (message.isEmpty() ? "" : ": " + message.substring(0, Math.min(message.length(), MAX_MESSAGE)));
         if (status == 429 || (status == 503 && code.startsWith("SlowDown"))) {
@@ -70,7 +81,7 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
     }
 
     private String advice(String code) {
-        String region = headers.get("x-amz-bucket-region", Objects.requireNonNullElse(Xml.text(text(), "Region"), ""));
+        String region = headers.get("x-amz-bucket-region", errorField("Region"));
         if (!region.isEmpty() && status != 403) {
             return " (the bucket is in " + region + "; set AWS_REGION)";
         }

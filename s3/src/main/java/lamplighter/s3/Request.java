@@ -13,6 +13,7 @@ import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
@@ -38,6 +39,10 @@ record Request(SdkHttpMethod method, String key, Map<String, String> query, Map<
                 .encodedPath(path.isEmpty() ? "/" : path);
         query.forEach(unsigned::putRawQueryParameter);
         headers.forEach(unsigned::putHeader);
+        if (method == SdkHttpMethod.PUT) {
+            // Object Lock refuses a put with no checksum, and this is the one that every store knows.
+            unsigned.putHeader("Content-MD5", Md5Utils.md5AsBase64(body));
+        }
         SdkHttpRequest signed = SIGNER.sign(request -> request.identity(credentials)
                         .request(unsigned.build())
                         .payload(ContentStreamProvider.fromByteArrayUnsafe(body))

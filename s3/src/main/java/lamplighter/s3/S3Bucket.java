@@ -1,6 +1,5 @@
 package lamplighter.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
 import static software.amazon.awssdk.http.SdkHttpMethod.GET;
 import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
@@ -10,7 +9,6 @@ import java.time.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +28,7 @@ public final class S3Bucket implements Bucket {
     private final String prefix;
     private final Caller caller;
     private final Executor replies;
+    private final BucketAdmin admin;
 
     /**
      * @param loop an NIO loop, on which every call is made
@@ -41,6 +40,7 @@ public final class S3Bucket implements Bucket {
         this.replies = replies;
         prefix = config.location().prefix();
         caller = new Caller(loop, config, userAgent, clock);
+        admin = new BucketAdmin(config, caller, loop);
     }
 
     @Override
@@ -59,7 +59,7 @@ public final class S3Bucket implements Bucket {
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
-        Map<String, String> headers = new HashMap<>();
+        Map<String, String> headers = new HashMap<>(config.dialect().encryptionHeaders());
         if (write.replaces() == null) {
             headers.put("If-None-Match", "*");
         } else {
@@ -82,7 +82,7 @@ public final class S3Bucket implements Bucket {
         }
         call(new Request(GET, "", query, Map.of()), reply, failure -> failure, got -> {
             if (got.status() == 200) {
-                return Listing.parse(got.text(), prefix, got.now());
+                return Listing.parse(got.body(), prefix, got.now());
             }
             return got.saysMissing() ? new ListResult.Page(List.of(), null, got.now()) : got.failure();
         });
@@ -97,39 +97,8 @@ public final class S3Bucket implements Bucket {
                 got -> got.status() / 100 == 2 || got.saysMissing() ? new DeleteResult.Deleted() : got.failure());
     }
 
-    /**
-     * Makes the bucket if it is missing; the reply is empty once it exists. It looks first, so that credentials without
-     * the right to make buckets work on one that is there.
-     */
-    public void createIfMissing(Consumer<Optional<Failure>> reply) {
-        var look = new Request(GET, "", Map.of("list-type", "2", "max-keys", "1", "prefix", prefix), Map.of());
-        caller.call(
-                look,
-                got -> {
-                    if (got.saysMissing()) {
-                        create(reply);
-                    } else {
-                        replies.execute(() ->
-                                reply.accept(got.status() == 200 ? Optional.empty() : Optional.of(got.failure())));
-                    }
-                },
-                failure -> replies.execute(() -> reply.accept(Optional.of(failure))));
-    }
-
-    private void create(Consumer<Optional<Failure>> reply) {
-        // AWS refuses its default region as a constraint, and R2's "auto" is no place.
-        String body = config.region().equals(AwsEnvironment.DEFAULT_REGION)
-                        || config.region().equals("auto")
-                ? ""
-                : "<CreateBucketConfiguration xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><LocationConstraint>"
-                        + config.region() + "</LocationConstraint></CreateBucketConfiguration>";
-        call(
-                new Request(PUT, "", Map.of(), Map.of(), body.getBytes(UTF_8)),
-                reply,
-                Optional::of,
-                got -> got.status() == 200 || got.code().equals("BucketAlreadyOwnedByYou")
-                        ? Optional.empty()
-                        : Optional.of(got.failure()));
+    public BucketAdmin admin() {
+        return admin;
     }
 
     private <R> void call(Request request, Consumer<R> reply, Function<Failure, R> failed, Function<Reply, R> read) {
@@ -143,11 +112,11 @@ public final class S3Bucket implements Bucket {
         try {
             return read.apply(reply);
         } catch (Reply.Malformed e) {
-            return failed.apply(new Failure(Failure.Kind.REJECTED, "the reply is not S3's: " + e.getMessage()));
+            return failed.apply(e.failure());
         }
     }
 
     private String quote(ETag tag) {
-        return config.bareTags() ? tag.value() : '"' + tag.value() + '"';
+        return config.dialect().bareTags() ? tag.value() : '"' + tag.value() + '"';
     }
 }

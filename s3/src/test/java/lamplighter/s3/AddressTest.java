@@ -24,7 +24,7 @@ class AddressTest {
     })
     void awsGetsTheBucketInTheHostAndOthersInThePath(
             String bucket, URI endpoint, String region, String host, String target, int port) {
-        var address = Address.of(bucket, endpoint, region);
+        var address = Address.of(bucket, endpoint, region, false);
         var request = new Request(SdkHttpMethod.GET, "roster", Map.of(), Map.of())
                 .sign(address, region, Client.KEYS.resolveCredentials(), Clock.systemUTC());
 
@@ -52,6 +52,37 @@ class AddressTest {
             strings = {"", "localhost:9000", "ftp://h", "http://", "http://h/fleet", "http://u:p@h", "http://h:99999"})
     void aBadEndpointIsRefused(String text) {
         assertThatIllegalArgumentException().isThrownBy(() -> AwsEnvironment.parseEndpoint(text));
+    }
+
+    @Test
+    void aVirtualHostPutsTheBucketBeforeTheEndpointsName() {
+        assertThat(Address.of("fleet", URI.create("https://store.example"), "auto", true))
+                .isEqualTo(new Address(true, "fleet.store.example", 443, ""));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Address.of("fleet", URI.create("http://127.0.0.1:9000"), "auto", true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://s3.store.example, '', true",
+        "https://s3.store.example, 'ore.example,other.example', true",
+        "https://s3.store.example, 'localhost, .Store.example', false",
+        "https://s3.store.example:9000, s3.store.example:9000, false",
+        "https://s3.store.example, *, false",
+        "http://s3.store.example, '', false"
+    })
+    void theProxyIsForTlsToHostsThatAreNotExempt(URI endpoint, String noProxy, boolean proxied) {
+        var aws = new AwsEnvironment(Map.of("HTTPS_PROXY", "http://u:p%40@proxy.example:3128", "NO_PROXY", noProxy));
+        assertThat(aws.config(Client.LOCATION, endpoint, Dialect.PLAIN).proxy())
+                .isEqualTo(proxied ? new Proxy("proxy.example", 3128, "u:p@") : null);
+    }
+
+    @Test
+    void aBadProxyIsRefusedWithoutShowingItsPassword() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Proxy.parse("socks5://u:hunter2@proxy.example"))
+                .withMessageContaining("HTTPS_PROXY")
+                .withMessageNotContaining("hunter2");
     }
 
     @Test

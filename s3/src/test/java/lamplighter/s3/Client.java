@@ -32,7 +32,11 @@ final class Client {
     private final S3Bucket bucket;
 
     Client(URI endpoint) {
-        this(new S3Config(LOCATION, endpoint, "eu-west-1", KEYS, null, false));
+        this(endpoint, Dialect.PLAIN);
+    }
+
+    Client(URI endpoint, Dialect dialect) {
+        this(new S3Config(LOCATION, endpoint, "eu-west-1", () -> KEYS, null, null, dialect));
     }
 
     Client(S3Config config) {
@@ -48,6 +52,10 @@ final class Client {
 
     <R> R call(BiConsumer<S3Bucket, Consumer<R>> call) {
         return start(call).join();
+    }
+
+    BucketAdmin admin() {
+        return bucket.admin();
     }
 
     GetResult get() {

@@ -35,8 +35,8 @@ class CredentialsTest {
     }
 
     private Client client(AwsCredentialsProvider provider) {
-        return new Client(
-                new S3Config(Client.LOCATION, server.endpoint("http://127.0.0.1"), "r", provider, null, false));
+        return new Client(new S3Config(
+                Client.LOCATION, server.endpoint("http://127.0.0.1"), "r", () -> provider, null, null, Dialect.PLAIN));
     }
 
     private static String token(ScriptedServer.Seen request) {

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -77,8 +77,7 @@ class S3BucketTest {
     @Test
     void tagsCanGoWithoutQuotes() {
         server.script = _ -> reply(304, "");
-        var bare = new Client(
-                new S3Config(Client.LOCATION, server.endpoint("http://127.0.0.1"), "r", Client.KEYS, null, true));
+        var bare = new Client(server.endpoint("http://127.0.0.1"), new Dialect(true, false, null, null));
 
         GetResult result = bare.call((s3, reply) -> s3.get("roster", new ETag("t"), reply));
 
@@ -237,14 +236,39 @@ class S3BucketTest {
     }
 
     @Test
+    void aPutCarriesItsChecksumAndTheEncryptionAskedForUnderItsSignature() {
+        server.script = _ -> reply(200, "", "ETag: t");
+        new Client(server.endpoint("http://127.0.0.1"), new Dialect(false, false, "aws:kms", "alias/fleet")).create();
+
+        var headers = server.requests.getLast().headers();
+        assertThat(headers)
+                .containsEntry("Content-MD5", "ndTkYSaMgDT1yFZOFVxnpg==")
+                .containsEntry("x-amz-server-side-encryption", "aws:kms")
+                .containsEntry("x-amz-server-side-encryption-aws-kms-key-id", "alias/fleet");
+        assertThat(headers.get("Authorization")).contains("content-md5", "x-amz-server-side-encryption");
+    }
+
+    @Test
+    void makingTheBucketSurvivesAnErrorAtEachStep() {
+        var answers = new ArrayDeque<>(List.of(
+                error(500, "InternalError"),
+                error(404, "NoSuchBucket"),
+                error(503, "SlowDown"),
+                error(409, "BucketAlreadyOwnedByYou")));
+        server.script = _ -> answers.remove();
+        client.admin().createIfMissing();
+        assertThat(answers).isEmpty();
+    }
+
+    @Test
     void aMissingBucketIsMadeInItsRegionAndAnExistingOneIsLeftAlone() {
         server.script = request -> request.line().startsWith("GET") ? error(404, "NoSuchBucket") : reply(200, "");
-        assertThat(client.<Optional<Failure>>call(S3Bucket::createIfMissing)).isEmpty();
+        client.admin().createIfMissing();
         assertThat(server.requests.getLast().line()).startsWith("PUT /fleet ");
         assertThat(server.requests.getLast().body()).contains("<LocationConstraint>eu-west-1<");
 
         server.script = _ -> reply(200, "");
-        assertThat(client.<Optional<Failure>>call(S3Bucket::createIfMissing)).isEmpty();
+        client.admin().createIfMissing();
         assertThat(server.requests).hasSize(3);
     }
 }

@@ -33,7 +33,11 @@ final class ScriptedServer implements AutoCloseable {
     private final ServerSocket listener;
 
     ScriptedServer(ServerSocketFactory factory) throws IOException {
-        listener = factory.createServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+        this(factory.createServerSocket(0, 1024, InetAddress.getLoopbackAddress()));
+    }
+
+    ScriptedServer(ServerSocket listener) {
+        this.listener = listener;
         Thread.startVirtualThread(() -> {
             try {
                 while (true) {

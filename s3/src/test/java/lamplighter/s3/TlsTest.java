@@ -10,6 +10,7 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Function;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import lamplighter.protocol.bucket.DeleteResult;
@@ -53,7 +54,8 @@ class TlsTest {
     }
 
     private static Client client(URI endpoint, Path trusted) {
-        return new Client(new S3Config(Client.LOCATION, endpoint, "r", Client.KEYS, trusted, false));
+        return new Client(
+                new S3Config(Client.LOCATION, endpoint, "r", () -> Client.KEYS, trusted, null, Dialect.PLAIN));
     }
 
     @Test
@@ -75,6 +77,30 @@ class TlsTest {
                                         .as(failure.reason())
                                         .isEqualTo(Failure.Kind.REJECTED)));
         assertThat(server.requests).hasSize(before);
+    }
+
+    @Test
+    void aProxyIsAskedForATunnelAndTheStoreIsStillVerified() throws Exception {
+        try (var proxy = new TunnelProxy()) {
+            var through = new Proxy("127.0.0.1", proxy.port(), "user:p@ss");
+            Function<String, DeleteResult> delete = store -> new Client(new S3Config(
+                            Client.LOCATION,
+                            server.endpoint(store),
+                            "r",
+                            () -> Client.KEYS,
+                            authority,
+                            through,
+                            Dialect.PLAIN))
+                    .delete();
+
+            assertThat(delete.apply("https://localhost")).isEqualTo(new DeleteResult.Deleted());
+            assertThat(proxy.heads)
+                    .singleElement()
+                    .asString()
+                    .startsWith("CONNECT localhost:")
+                    .contains("Basic dXNlcjpwQHNz");
+            assertThat(delete.apply("https://127.0.0.1")).isInstanceOf(Failure.class);
+        }
     }
 
     @Test

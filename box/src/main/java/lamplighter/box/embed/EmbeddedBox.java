@@ -16,6 +16,7 @@ import lamplighter.box.apps.TrafficThread;
 import lamplighter.node.HostPort;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
 import lamplighter.s3.S3Config;
 import lamplighter.transport.net.EventLoops;
@@ -108,6 +109,7 @@ public final class EmbeddedBox implements AutoCloseable {
         private final String name;
         private final String pool;
         private @Nullable URI endpoint;
+        private Dialect dialect = Dialect.PLAIN;
         private HostPort listen = new HostPort("127.0.0.1", 0);
         private @Nullable HostPort advertise;
         private @Nullable AdminServer admin;
@@ -124,6 +126,12 @@ public final class EmbeddedBox implements AutoCloseable {
         /** The store's URL, unless it is AWS. */
         public Builder endpoint(String url) {
             endpoint = AwsEnvironment.parseEndpoint(url);
+            return this;
+        }
+
+        /** What {@code --bare-etags}, {@code --virtual-host}, {@code --sse} and {@code --sse-kms-key-id} say. */
+        public Builder dialect(Dialect value) {
+            dialect = value;
             return this;
         }
 
@@ -171,7 +179,7 @@ public final class EmbeddedBox implements AutoCloseable {
         public EmbeddedBox start(EmbeddedApp.Factory apps) throws IOException {
             var patience =
                     new AppTimeouts(AppTimeouts.DEFAULT.start(), idleTimeout, drainTimeout, AppTimeouts.DEFAULT.stop());
-            S3Config s3 = new AwsEnvironment(System.getenv()).config(bucket, endpoint, false);
+            S3Config s3 = new AwsEnvironment(System.getenv()).config(bucket, endpoint, dialect);
             var settings = new AgentSettings(
                     name,
                     pool,

@@ -19,6 +19,7 @@ import lamplighter.node.Node;
 import lamplighter.node.Role;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.s3.BucketAdmin;
 import lamplighter.s3.Location;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -90,9 +91,11 @@ public abstract class OperatorCommand implements Callable<Integer> {
     }
 
     protected final void createBucket() {
-        node().createBucket().ifPresent(failure -> {
-            throw new IllegalStateException("cannot reach or make " + location() + ": " + failure.reason());
-        });
+        try {
+            node().bucketAdmin().createIfMissing();
+        } catch (BucketAdmin.Failed e) {
+            throw new IllegalStateException("cannot reach or make " + location() + ": " + e.getMessage(), e);
+        }
     }
 
     protected final Location location() {

@@ -22,8 +22,9 @@ import lamplighter.node.Role;
 import lamplighter.protocol.bucket.PutResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.s3.AwsEnvironment;
+import lamplighter.s3.BucketAdmin;
+import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
-import lamplighter.s3.S3Config;
 
 /** An S3 server on loopback, with a bucket named {@code fleet} that takes writes. */
 final class Server implements AutoCloseable {
@@ -149,9 +150,7 @@ final class Server implements AutoCloseable {
     }
 
     Node node(String bucket, Map<String, String> keys, Clock clock) {
-        var credentials = new AwsEnvironment(keys).credentials();
-        var config =
-                new S3Config(Location.parse(bucket), URI.create(endpoint()), "us-east-1", credentials, null, false);
+        var config = new AwsEnvironment(keys).config(Location.parse(bucket), URI.create(endpoint()), Dialect.PLAIN);
         return new Node(Role.CLI, "test", config, clock);
     }
 
@@ -161,7 +160,14 @@ final class Server implements AutoCloseable {
 
     private Server ready() throws Exception {
         try (Node node = node(BUCKET)) {
-            until(() -> node.createBucket().isEmpty());
+            until(() -> {
+                try {
+                    node.bucketAdmin().createIfMissing();
+                    return true;
+                } catch (BucketAdmin.Failed _) {
+                    return false;
+                }
+            });
             // SeaweedFS answers for some seconds before it has volumes to write to.
             for (int i = 0; i < 3; i++) {
                 until(() -> {

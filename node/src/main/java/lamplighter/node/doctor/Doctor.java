@@ -15,6 +15,8 @@ import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.ListResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.time.StoreTime;
+import lamplighter.s3.BucketAdmin;
+import lamplighter.s3.Retention;
 
 /**
  * Tests that a store provides what the protocol assumes of it (rule 1). It touches only keys of its own under
@@ -30,15 +32,17 @@ public final class Doctor {
     private static final Duration ABANDONED = Duration.ofHours(1);
 
     private final Context context;
+    private final Supplier<Retention> retention;
     private final Clock wallClock;
     private final Probe probe;
     private final String own;
 
     public Doctor(Node node, Clock wallClock) {
-        this(node.context(), wallClock);
+        this(node.context(), node.bucketAdmin()::retention, wallClock);
     }
 
-    Doctor(Context context, Clock wallClock) {
+    Doctor(Context context, Supplier<Retention> retention, Clock wallClock) {
+        this.retention = retention;
         this.context = context;
         this.wallClock = wallClock;
         probe = new Probe(context);
@@ -60,6 +64,7 @@ public final class Doctor {
             findings.add(check("reading", this::reading));
             findings.add(check("listing", this::listing));
             findings.add(check("clock", this::clock));
+            findings.add(check("lifecycle", this::lifecycle));
             findings.add(check("race", new Race(probe, own + "race/")::run));
             sweep();
         }
@@ -172,6 +177,27 @@ public final class Doctor {
         return Math.abs(skew) > WORRYING_SKEW.toSeconds()
                 ? Finding.warning("clock", "this machine's clock " + own + "; signatures fail at 15 minutes")
                 : Finding.ok("clock", "stamps follow the store's Date, and this machine's clock " + own);
+    }
+
+    private Finding lifecycle() {
+        Retention found;
+        try {
+            found = retention.get();
+        } catch (BucketAdmin.Failed e) {
+            return Finding.warning(
+                    "lifecycle", "cannot read the bucket's versioning and lifecycle rules: " + e.getMessage());
+        }
+        if (!found.losesObjects().isEmpty()) {
+            throw new Unfit(
+                    "the lifecycle rule for the prefix '" + found.losesObjects().getFirst()
+                            + "' expires or archives the cluster's objects; remove it, or use another prefix");
+        }
+        return found.keepsOldVersions()
+                ? Finding.warning(
+                        "lifecycle",
+                        "versioning is on and old versions never expire; every beat makes one, and in a few weeks S3"
+                                + " throttles the bucket. Add a NoncurrentVersionExpiration rule")
+                : Finding.ok("lifecycle", "no rule removes current objects, and old versions do not pile up");
     }
 
     /** Deletes this run's objects, and any that an interrupted run or a late racer left. What stays is harmless. */

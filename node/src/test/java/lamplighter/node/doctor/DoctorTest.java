@@ -15,6 +15,7 @@ import lamplighter.node.doctor.FlawedBucket.Flaw;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.s3.Retention;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,20 +42,23 @@ class DoctorTest {
         }
     };
 
+    private Retention retention = new Retention(false, List.of());
+
     @AfterEach
     void stop() {
         thread.shutdownNow();
     }
 
     private List<Finding> examine(FlawedBucket bucket, Clock clock) {
-        return new Doctor(new Context(scheduler, bucket, new Random(1), (_, _) -> {}), clock).examine();
+        return new Doctor(new Context(scheduler, bucket, new Random(1), (_, _) -> {}), () -> retention, clock)
+                .examine();
     }
 
     @ParameterizedTest
     @EnumSource(names = {"NONE", "LOSES_REPLIES"})
     void aSoundStorePassesAndIsLeftClean(Flaw flaw) {
         var bucket = new FlawedBucket(scheduler, flaw);
-        assertThat(examine(bucket, Clock.systemUTC())).hasSize(8).allMatch(each -> each.verdict() == Verdict.OK);
+        assertThat(examine(bucket, Clock.systemUTC())).hasSize(9).allMatch(each -> each.verdict() == Verdict.OK);
         assertThat(bucket.objects).isEmpty();
     }
 
@@ -77,6 +81,19 @@ class DoctorTest {
         assertThat(first.check()).isEqualTo(check);
         assertThat(first.detail()).contains(cause);
         assertThat(Doctor.passed(findings)).isEqualTo(verdict == Verdict.WARNING);
+    }
+
+    @Test
+    void versionsThatPileUpDrawAWarningAndARuleThatExpiresBindingsFails() {
+        retention = new Retention(true, List.of());
+        assertThat(examine(new FlawedBucket(scheduler, Flaw.NONE), Clock.systemUTC()))
+                .anyMatch(each ->
+                        each.verdict() == Verdict.WARNING && each.detail().contains("versioning"));
+
+        retention = new Retention(false, List.of("prod/"));
+        assertThat(examine(new FlawedBucket(scheduler, Flaw.NONE), Clock.systemUTC()))
+                .anyMatch(each ->
+                        each.verdict() == Verdict.FAILED && each.detail().contains("'prod/'"));
     }
 
     @Test

@@ -1,0 +1,64 @@
+package lamplighter.s3;
+
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.utils.SdkAutoCloseable;
+
+/**
+ * Credentials that do not depend on this machine's clock being right. The SDK's providers renew a role one to five
+ * minutes before it expires by the local clock, which is too late when that clock is ten minutes slow. They cannot be
+ * told to renew, so the provider is replaced: halfway through the credentials' life, and when the store rejects them.
+ *
+ * <p>A role lasts at least 15 minutes, and a clock that the store accepts is under 15 minutes slow. So half of the life
+ * that the local clock sees is always shorter than the true one.
+ */
+final class RenewedCredentials {
+    /** A new set that is rejected too is not the problem, so the source is left in peace for this long. */
+    private static final Duration LEAST_LIFE = Duration.ofSeconds(10);
+
+    private final Supplier<AwsCredentialsProvider> source;
+    private final Clock clock;
+
+    private @Nullable AwsCredentialsProvider provider;
+    private @Nullable AwsCredentials current;
+    private Instant obtained = Instant.MIN;
+    private Instant renewAt = Instant.MAX;
+    private volatile @Nullable AwsCredentials rejected;
+
+    RenewedCredentials(Supplier<AwsCredentialsProvider> source, Clock clock) {
+        this.source = source;
+        this.clock = clock;
+    }
+
+    /** For any thread. */
+    void rejected(AwsCredentials credentials) {
+        rejected = credentials;
+    }
+
+    /** May block. One call at a time. */
+    synchronized AwsCredentials resolve() {
+        Instant now = clock.instant();
+        boolean due = now.isAfter(renewAt) || (current != null && current.equals(rejected));
+        if (provider == null || (due && Duration.between(obtained, now).abs().compareTo(LEAST_LIFE) > 0)) {
+            if (provider instanceof SdkAutoCloseable old) {
+                old.close();
+            }
+            provider = source.get();
+            current = null;
+        }
+        AwsCredentials resolved = provider.resolveCredentials();
+        if (!resolved.equals(current)) {
+            current = resolved;
+            obtained = now;
+            renewAt = resolved.expirationTime()
+                    .map(end -> now.plus(Duration.between(now, end).dividedBy(2)))
+                    .orElse(Instant.MAX);
+        }
+        return resolved;
+    }
+}

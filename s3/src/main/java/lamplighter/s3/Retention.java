@@ -1,0 +1,59 @@
+package lamplighter.s3;
+
+import java.util.List;
+import java.util.function.Predicate;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
+
+/**
+ * What a bucket does to the cluster's objects as they age.
+ *
+ * @param keepsOldVersions versioning is on, and no rule expires the old versions of every object
+ * @param losesObjects the prefixes of the rules that expire or archive current objects
+ */
+public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
+    /** Storage classes from which an object must be restored before it can be read. */
+    private static final List<String> ARCHIVES = List.of("GLACIER", "DEEP_ARCHIVE");
+
+    private static final List<String> FOLDERS =
+            List.of("cluster", "roster", "rosters/", "beats/", "apps/", "catalog/", "edges");
+
+    static Retention parse(byte[] versioning, byte[] lifecycle, String clusterPrefix) {
+        // Our objects have no tags, so a rule that selects by tag never applies to them.
+        List<XmlElement> rules = Xml.parse(lifecycle).getElementsByName("Rule").stream()
+                .filter(rule -> Xml.text(rule, "Status").equals("Enabled") && !selectsBy(rule, "Tag"::equals))
+                .toList();
+        boolean expiresVersions = rules.stream()
+                .anyMatch(rule -> clusterPrefix.startsWith(prefix(rule))
+                        && !selectsBy(rule, name -> name.startsWith("ObjectSize"))
+                        && !Xml.text(rule, "NoncurrentVersionExpiration", "NoncurrentDays")
+                                .isEmpty());
+        return new Retention(
+                Xml.text(Xml.parse(versioning), "Status").equals("Enabled") && !expiresVersions,
+                rules.stream()
+                        .filter(Retention::removesCurrentObjects)
+                        .map(Retention::prefix)
+                        .filter(prefix -> FOLDERS.stream()
+                                .map(folder -> clusterPrefix + folder)
+                                .anyMatch(
+                                        key -> key.startsWith(prefix) || (key.endsWith("/") && prefix.startsWith(key))))
+                        .toList());
+    }
+
+    private static boolean removesCurrentObjects(XmlElement rule) {
+        return !Xml.text(rule, "Expiration", "Days").isEmpty()
+                || !Xml.text(rule, "Expiration", "Date").isEmpty()
+                || rule.getElementsByName("Transition").stream()
+                        .anyMatch(transition -> ARCHIVES.contains(Xml.text(transition, "StorageClass")));
+    }
+
+    /** A rule gives it in one of three places. */
+    private static String prefix(XmlElement rule) {
+        return Xml.text(rule, "Prefix")
+                + Xml.text(rule, "Filter", "Prefix")
+                + Xml.text(rule, "Filter", "And", "Prefix");
+    }
+
+    private static boolean selectsBy(XmlElement element, Predicate<String> name) {
+        return element.children().stream().anyMatch(child -> name.test(child.elementName()) || selectsBy(child, name));
+    }
+}

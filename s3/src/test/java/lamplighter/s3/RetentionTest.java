@@ -1,0 +1,40 @@
+package lamplighter.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetentionTest {
+    private static final String OLD =
+            "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>";
+    private static final String CURRENT = "<Expiration><Days>30</Days></Expiration>";
+    private static final String ON = "<Status>Enabled</Status>";
+
+    @ParameterizedTest
+    @CsvSource({
+        "Enabled, '', true, false",
+        "Suspended, '', false, false",
+        "Enabled, " + ON + "<Filter/>" + OLD + ", false, false",
+        "Enabled, " + ON + "<Prefix>prod/</Prefix>" + OLD + ", false, false",
+        "Enabled, " + ON + "<Filter><Prefix>prod/apps/</Prefix></Filter>" + OLD + ", true, false",
+        "Enabled, <Status>Disabled</Status>" + OLD + CURRENT + ", true, false",
+        "Enabled, " + ON + "<Filter><Tag><Key>k</Key></Tag></Filter>" + OLD + CURRENT + ", true, false",
+        "'', " + ON + "<Filter><Prefix>logs/</Prefix></Filter>" + CURRENT + ", false, false",
+        "'', " + ON + "<Filter><And><Prefix>prod/apps/1</Prefix></And></Filter>" + CURRENT + ", false, true",
+        "'', " + ON + CURRENT + ", false, true",
+        "'', " + ON + "<Transition><StorageClass>GLACIER</StorageClass></Transition>, false, true",
+        "'', " + ON
+                + "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>, false, false"
+    })
+    void onlyRulesThatCoverTheClustersObjectsCount(String versioning, String rule, boolean piles, boolean loses) {
+        var retention = Retention.parse(
+                ("<VersioningConfiguration><Status>" + versioning + "</Status></VersioningConfiguration>")
+                        .getBytes(UTF_8),
+                ("<LifecycleConfiguration><Rule>" + rule + "</Rule></LifecycleConfiguration>").getBytes(UTF_8),
+                "prod/");
+        assertThat(retention.keepsOldVersions()).isEqualTo(piles);
+        assertThat(retention.losesObjects()).hasSize(loses ? 1 : 0);
+    }
+}
