@@ -47,6 +47,17 @@ final class FakeTenure implements Tenure {
     }
 
     @Override
+    public List<String> failedOn(String app) {
+        return List.of();
+    }
+
+    @Override
+    public void cannotStart(String app, String why) {}
+
+    @Override
+    public void started(String app) {}
+
+    @Override
     public boolean isSaving(String app) {
         return saving;
     }

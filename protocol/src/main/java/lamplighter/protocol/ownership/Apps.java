@@ -1,8 +1,14 @@
 package lamplighter.protocol.ownership;
 
+import java.util.List;
+import java.util.function.Consumer;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.time.LocalTick;
 
-/** The apps on a box, as the protocol commands them. Calls come on the protocol thread; callbacks may run on any. */
+/**
+ * The apps on a box, as the protocol commands them. Calls come on the protocol thread; callbacks may run on any. The
+ * defaults suit apps that have no process and answer at once.
+ */
 public interface Apps {
     /**
      * The incarnation may serve until then; it can be earlier than last time. The apps must be frozen by
@@ -15,6 +21,35 @@ public interface Apps {
 
     /** The lease runs again, and nothing was lost. */
     void thaw();
+
+    /**
+     * Goes on serving until the tenure could close with no request cut and none kept waiting for long, and answers true.
+     * If that takes too long, an urgent wait cuts what it must, and any other answers false. It replaces an earlier wait.
+     */
+    default void awaitQuiet(Tenure tenure, boolean urgent, Consumer<Boolean> quiet) {
+        quiet.accept(true);
+    }
+
+    /** The tenure stays open after all. */
+    default void cancelQuiet(Tenure tenure) {}
+
+    /** Ends the app's run, if it has one, and no other app's. Done once no run from before this call can serve. */
+    default void restart(Tenure tenure, String app, Runnable done) {
+        done.run();
+    }
+
+    /** Whether {@link #prepare} does anything. */
+    default boolean prepares() {
+        return false;
+    }
+
+    /** This box expects to inherit the app, and may fetch its code and data. Nothing may be started. */
+    default void prepare(String app) {}
+
+    /** At most {@link AppLoad#MOST_LISTED}: the apps in trouble, and then those awake, busiest first. */
+    default List<AppLoad> load() {
+        return List.of();
+    }
 
     /** Lets admitted requests finish and stops the tenure's apps, which may still commit. Done once confirmed. */
     void retire(Tenure tenure, Runnable done);

@@ -2,6 +2,10 @@ package lamplighter.protocol.ownership;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param cause why it last changed hands, and {@code since} when
  * @param purged for each app deleted lately, the catalog version of its deletion, so that a rival deletion does not purge
  *     it again
+ * @param restarts apps that an operator wants restarted, each with the write that asked; the owner removes them once done
+ * @param failedOn for each app that does not start, the boxes that have given the slot away for it
  */
 public record Binding(
         int slot,
@@ -38,7 +44,9 @@ public record Binding(
         String cause,
         StoreTime since,
         SortedMap<String, byte[]> states,
-        SortedMap<String, Long> purged) {
+        SortedMap<String, Long> purged,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> restarts,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, List<String>> failedOn) {
 
     public static final String PREFIX = "apps/";
     public static final int MAX_STATE_BYTES = 4096;
@@ -65,6 +73,12 @@ public record Binding(
         requireNonNull(since);
         requireNonNull(states);
         requireNonNull(purged);
+    }
+
+    /** With no restart asked for, and no app known to fail. */
+    public Binding(int slot, long generation, long sequence, String write, @Nullable Owner owner, long catalog,
+            @Nullable Order order, String cause, StoreTime since, SortedMap<String, byte[]> states, SortedMap<String, Long> purged) {
+        this(slot, generation, sequence, write, owner, catalog, order, cause, since, states, purged, new TreeMap<>(), new TreeMap<>());
     }
 
     public static String key(int slot) {
@@ -95,7 +109,23 @@ public record Binding(
             merged = new Order(Math.max(order.floor(), more.floor()), Math.max(order.catalog(), more.catalog()), purge);
         }
         return new Binding(
-                slot, generation, sequence + 1, newWrite, owner, catalog, merged, cause, since, states, purged);
+                slot, generation, sequence + 1, newWrite, owner, catalog, merged, cause, since, states, purged, restarts, failedOn);
+    }
+
+    /** Asks the owner to restart one app. New code may start where the old did not, so its failures are forgotten. */
+    public Binding restarting(String app, String newWrite) {
+        var asked = new TreeMap<>(restarts);
+        asked.put(app, newWrite);
+        var failures = new TreeMap<>(failedOn);
+        failures.remove(app);
+        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, states, purged, asked, failures);
+    }
+
+    /** @param done as in {@link #restarts}; an app that was asked for again meanwhile stays */
+    Binding restarted(Map<String, String> done, String newWrite) {
+        var left = new TreeMap<>(restarts);
+        done.forEach(left::remove);
+        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, states, purged, left, failedOn);
     }
 
     /**
@@ -133,18 +163,20 @@ public record Binding(
                 .limit(PURGES_KEPT)
                 .forEach(app -> gone.put(app.getKey(), app.getValue()));
         gone.putAll(due.purge());
+        var failures = new TreeMap<>(failedOn);
+        failures.keySet().removeAll(due.purge().keySet());
         long next = Math.max(generation, Math.max(floor, due.floor())) + 1;
         return new Binding(
-                slot, next, sequence + 1, newWrite, heir, Math.max(catalog, due.catalog()), null, why, now, kept, gone);
+                slot, next, sequence + 1, newWrite, heir, Math.max(catalog, due.catalog()), null, why, now, kept, gone, new TreeMap<>(), failures);
     }
 
-    Binding released(String newWrite, String why, StoreTime now) {
-        return new Binding(slot, generation, sequence + 1, newWrite, null, catalog, order, why, now, states, purged);
+    Binding released(String newWrite, String why, StoreTime now, SortedMap<String, List<String>> failures) {
+        return new Binding(slot, generation, sequence + 1, newWrite, null, catalog, order, why, now, states, purged, restarts, failures);
     }
 
     Binding committing(Map<String, byte[]> commits, String newWrite) {
         var next = new TreeMap<>(states);
         next.putAll(commits);
-        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, next, purged);
+        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, next, purged, restarts, failedOn);
     }
 }

@@ -159,6 +159,7 @@ final class Claim {
     private void block(Owner owner) {
         callingSince = null;
         blockedBy = owner;
+        ownership.preparation().expect(owner.box(), slot);
         ownership.follower().reach(owner.admitted(), () -> {});
         context.report(Event.CLAIM_BLOCKED, "slot %d is still held by %s".formatted(slot, owner.box()));
         if (wantedMeanwhile) {

@@ -1,6 +1,10 @@
 package lamplighter.protocol.ownership;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +41,13 @@ public final class Holding implements Tenure {
     private final OwnershipContext ownership;
     private final Context context;
     private final CommitQueue commits;
+    private final Handover handover;
+    private final StartFailures startFailures = new StartFailures();
+
+    /** As in {@link Binding#restarts}: those begun, and those done that the binding does not show yet. */
+    private final Map<String, String> restartsBegun = new TreeMap<>();
+
+    private final Map<String, String> restartsDone = new TreeMap<>();
 
     /** The app of each commit that has yet to reach the protocol thread. */
     private final Queue<String> onTheirWay = new ConcurrentLinkedQueue<>();
@@ -47,7 +58,6 @@ public final class Holding implements Tenure {
     private long readUnderEpoch;
     private String reason = "";
     private boolean calling;
-    private boolean queued;
     private Scheduler.Timer pause = Scheduler.Timer.NONE;
 
     Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch) {
@@ -57,6 +67,7 @@ public final class Holding implements Tenure {
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
         commits = new CommitQueue(context);
+        handover = new Handover(ownership, this, this::retire);
     }
 
     @Override
@@ -82,6 +93,25 @@ public final class Holding implements Tenure {
     /** Whether the binding is still surely this box's, so that replies may leave. */
     public boolean isOwned() {
         return phase.compareTo(Phase.RELEASING) < 0;
+    }
+
+    @Override
+    public List<String> failedOn(String app) {
+        return startFailures.earlier(binding, app);
+    }
+
+    @Override
+    public void cannotStart(String app, String why) {
+        context.scheduler().execute(() -> {
+            if (isOpen() && startFailures.add(binding, app, why)) {
+                handover.sendAway(Set.copyOf(failedOn(app)), startFailures::reasonToMove);
+            }
+        });
+    }
+
+    @Override
+    public void started(String app) {
+        context.scheduler().execute(() -> startFailures.started(binding, app));
     }
 
     @Override
@@ -113,34 +143,26 @@ public final class Holding implements Tenure {
     }
 
     /** Hands the slot over in its turn, if there is still a reason to by then. */
-    void handOver(Supplier<@Nullable String> why) {
-        if (!isOpen() || queued) {
-            return;
-        }
-        queued = true;
-        ownership.turns().add(slot(), done -> {
-            queued = false;
-            String cause = why.get();
-            if (cause != null) {
-                retire(cause);
-            }
-            done.run();
-        });
+    void handOver(Supplier<Handover.@Nullable Reason> why) {
+        handover.request(why);
     }
 
     /** Takes the next step, if no call is under way. */
     void proceed() {
         Binding.Order order = binding.order();
+        handover.review(order != null);
         if (order != null) {
-            retire("an operator changed its hostnames or deleted an app");
             commits.fence(order.purge().keySet()); // The next claim would take whatever they saved.
         }
         if (calling || phase == Phase.OVER) {
             return;
         }
         pause.cancel();
+        binding.restarts().forEach(this::restart);
         if (ownership.roster().touchedIn(slot()) > readUnderEpoch) {
             reread();
+        } else if (!restartsDone.isEmpty() && isOpen() && ownership.leaseRunning()) {
+            confirmRestarts();
         } else if (commits.isEmpty()) {
             if (phase.compareTo(Phase.STOPPED) >= 0) {
                 release();
@@ -176,6 +198,34 @@ public final class Holding implements Tenure {
                                 proceed();
                             }
                         }));
+    }
+
+    private void restart(String app, String request) {
+        if (isOpen() && !request.equals(restartsBegun.put(app, request))) {
+            ownership.apps().restart(this, app, () -> context.scheduler().execute(() -> {
+                restartsDone.put(app, request);
+                proceed();
+            }));
+        }
+    }
+
+    private void confirmRestarts() {
+        calling = true;
+        Map<String, String> done = new TreeMap<>(restartsDone);
+        Binding next = binding.restarted(done, context.uniqueId());
+        ConditionalWrite.start(context, next.replacing(tag), outcome -> {
+            switch (outcome) {
+                case ConditionalWrite.Landed landed -> {
+                    ownership.reads().wrote(next);
+                    done.forEach(restartsDone::remove);
+                    binding = next;
+                    tag = landed.tag();
+                    calling = false;
+                    proceed();
+                }
+                case ConditionalWrite.Lost lost -> found(lost.current());
+            }
+        });
     }
 
     private void reread() {
@@ -216,7 +266,7 @@ public final class Holding implements Tenure {
         calling = true;
         phase = Phase.RELEASING;
         Binding next = binding.released(
-                context.uniqueId(), reason, ownership.follower().storeNow());
+                context.uniqueId(), reason, ownership.follower().storeNow(), startFailures.atRelease(binding, ownership.self().box()));
         ConditionalWrite.start(context, next.replacing(tag), outcome -> {
             switch (outcome) {
                 case ConditionalWrite.Landed _ -> {

@@ -40,6 +40,8 @@ public final class Holdings {
     private final MovePacer turns;
     private final SlotReads reads;
     private final CommitConfirmer commitConfirmer;
+    private final Preparation preparation;
+    private final HeirRequests heirRequests;
     private final OwnershipContext ownership = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private final ConcurrentMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
@@ -65,6 +67,8 @@ public final class Holdings {
         turns = new MovePacer(context, host::leaseRunning);
         reads = new SlotReads(context, follower);
         commitConfirmer = new CommitConfirmer(context, follower);
+        preparation = new Preparation(context, apps);
+        heirRequests = new HeirRequests(context, follower);
     }
 
     /** Any thread may ask. */
@@ -99,7 +103,8 @@ public final class Holdings {
                 held.keySet().stream()
                         .filter(apps::isBusy)
                         .limit(MOST_BUSY_LISTED)
-                        .toList());
+                        .toList(),
+                apps.load());
     }
 
     public void reconcile() {
@@ -145,16 +150,16 @@ public final class Holdings {
         holding.proceed();
     }
 
-    private String whyLeaving() {
+    private Handover.Reason whyLeaving() {
         Member member = follower.roster().member(self.number());
         if (emptying || member == null) {
-            return "it was shutting down";
+            return new Handover.Reason("it was shutting down", true);
         } else if (follower.roster().drained().contains(self.box())) {
-            return "it was drained";
+            return new Handover.Reason("it was drained", true);
         }
         return member.state() == BoxState.SERVING
-                ? "rebalancing"
-                : "it was " + member.state().text();
+                ? Handover.Reason.REBALANCING
+                : new Handover.Reason("it was " + member.state().text(), true);
     }
 
     private void claimIfDue(int slot, @Nullable InitialBindings blanks) {
@@ -212,6 +217,16 @@ public final class Holdings {
         @Override
         public CommitConfirmer commitConfirmer() {
             return commitConfirmer;
+        }
+
+        @Override
+        public Preparation preparation() {
+            return preparation;
+        }
+
+        @Override
+        public HeirRequests heirRequests() {
+            return heirRequests;
         }
 
         @Override

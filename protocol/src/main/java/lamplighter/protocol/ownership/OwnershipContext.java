@@ -25,6 +25,10 @@ interface OwnershipContext {
 
     CommitConfirmer commitConfirmer();
 
+    Preparation preparation();
+
+    HeirRequests heirRequests();
+
     boolean leaseRunning();
 
     /** Whether this box is the slot's heir, and is taking slots. */

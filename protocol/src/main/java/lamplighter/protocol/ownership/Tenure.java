@@ -1,5 +1,6 @@
 package lamplighter.protocol.ownership;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,15 @@ public interface Tenure {
 
     /** Whether it still admits requests. It stops for good before {@link Apps#retire} or {@link Apps#kill}. */
     boolean isOpen();
+
+    /** The boxes that gave the slot away because the app did not start there, since it last started anywhere. */
+    List<String> failedOn(String app);
+
+    /** The app does not start on this box. The slot moves to another, unless enough of them have been tried. */
+    void cannotStart(String app, String why);
+
+    /** The app has started on this box. */
+    void started(String app);
 
     /** The app's state as last known to be saved, or null before its first commit. */
     byte @Nullable [] state(String app);

@@ -54,19 +54,27 @@ public final class Levelling {
         return transfers;
     }
 
-    /** Picks for each transfer the giver's slot that ranks the taker highest. Returns pairs, as {@link Placement} does. */
-    public static int[] heirs(Roster roster, List<Transfer> transfers, Set<Integer> busy) {
+    /**
+     * Picks for each transfer the giver's slot that ranks the taker highest. Returns pairs, as {@link Placement} does.
+     *
+     * @param busy slots that go last
+     * @param pinned slots that stay
+     */
+    public static int[] heirs(Roster roster, List<Transfer> transfers, Set<Integer> busy, Set<Integer> pinned) {
         var slotsOf = new HashMap<Integer, List<Integer>>();
         transfers.forEach(transfer -> slotsOf.put(transfer.from().number(), new ArrayList<>()));
         for (int slot = 0; slot < roster.slots(); slot++) {
             List<Integer> slots = slotsOf.get(roster.heirNumber(slot));
-            if (slots != null) {
+            if (slots != null && !pinned.contains(slot)) {
                 slots.add(slot);
             }
         }
         IntStream.Builder pairs = IntStream.builder();
         for (Transfer transfer : transfers) {
             List<Integer> slots = requireNonNull(slotsOf.get(transfer.from().number()));
+            if (slots.isEmpty()) {
+                continue;
+            }
             long seed = Rendezvous.seed(transfer.to());
             Integer chosen = Collections.max(
                     slots,

@@ -65,6 +65,7 @@ final class Rebalancer {
         List<Levelling.Transfer> transfers = Levelling.plan(roster, fitness, 2 * most);
         levelling = !transfers.isEmpty();
         var busy = new HashSet<Integer>();
+        var pinned = new HashSet<Integer>();
         var informed = new ArrayList<Levelling.Transfer>();
         for (Levelling.Transfer transfer : transfers) {
             ObservedBeat giver = watch.of(transfer.from().box());
@@ -72,6 +73,10 @@ final class Rebalancer {
             if (read != null && read.beat() != null && !context.elapsed(read.at(), BUSY_LIST_GOOD_FOR)) {
                 if (informed.size() < most) {
                     busy.addAll(read.beat().load().busy());
+                    // A move would cut an app's streams, or send one that has just been moved for failing round again.
+                    read.beat().load().apps().stream()
+                            .filter(app -> app.lasting() > 0 || app.trouble() != null)
+                            .forEach(app -> pinned.add(app.slot()));
                     informed.add(transfer);
                 }
             } else {
@@ -82,7 +87,10 @@ final class Rebalancer {
             return new int[0];
         }
         lastStep = context.now();
-        context.report(Event.REBALANCING, "moving %d slots to boxes under their share".formatted(informed.size()));
-        return Levelling.heirs(roster, informed, busy);
+        int[] heirs = Levelling.heirs(roster, informed, busy, pinned);
+        if (heirs.length > 0) {
+            context.report(Event.REBALANCING, "moving %d slots to boxes under their share".formatted(heirs.length / 2));
+        }
+        return heirs;
     }
 }

@@ -97,7 +97,7 @@ class PlacementTest {
         Set<Integer> busy = IntStream.range(0, 300).boxed().collect(Collectors.toSet());
         assertThat(Levelling.isNeeded(roster, fitness(roster))).isTrue();
 
-        int[] pairs = Levelling.heirs(roster, Levelling.plan(roster, fitness(roster), 1000), busy);
+        int[] pairs = Levelling.heirs(roster, Levelling.plan(roster, fitness(roster), 1000), busy, Set.of());
 
         assertThat(load(withHeirs(roster, pairs), 5)).isEqualTo(200);
         assertThat(pairs).hasSize(400);

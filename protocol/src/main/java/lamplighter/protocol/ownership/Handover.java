@@ -1,0 +1,158 @@
+package lamplighter.protocol.ownership;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.placement.Fitness;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when an open {@link Holding} closes for a planned move. Until then the slot serves, and nothing is final.
+ *
+ * <pre>
+ * serving --a reason, and its turn--> awaiting a quiet moment --it comes--> (the holding retires)
+ *    ^------ the reason has gone, or the slot is too busy for a move that may cut nothing ------+
+ * </pre>
+ */
+final class Handover {
+    /** @param urgent whether requests that outlast the drain timeout may be cut for it */
+    record Reason(String text, boolean urgent) {
+        static final Reason REBALANCING = new Reason("rebalancing", false);
+    }
+
+    private static final Reason ORDERED = new Reason("an operator moved an app or changed its hostnames", true);
+
+    /** A slot that was too busy is not tried again sooner, if the roster cannot be told to leave it here. */
+    private static final Duration BUSY_FOR = Duration.ofMinutes(1);
+
+    private final OwnershipContext ownership;
+    private final Context context;
+    private final Tenure tenure;
+    private final Consumer<String> retire;
+    private Supplier<@Nullable Reason> why = () -> null;
+    private boolean ordered;
+    private boolean queued;
+    private boolean hasTurn;
+    private @Nullable Reason sentAwayFor;
+    private @Nullable Reason awaited;
+    private long wait;
+    private LocalTick busyUntil = LocalTick.LONG_AGO;
+
+    Handover(OwnershipContext ownership, Tenure tenure, Consumer<String> retire) {
+        this.ownership = ownership;
+        this.context = ownership.context();
+        this.tenure = tenure;
+        this.retire = retire;
+    }
+
+    /** The roster wants the slot elsewhere. It goes in its turn, if there is still a reason by then. */
+    void request(Supplier<@Nullable Reason> reason) {
+        why = reason;
+        if (tenure.isOpen() && !queued && !hasTurn && due() != null) {
+            queued = true;
+            ownership.turns().add(tenure.slot(), done -> {
+                queued = false;
+                hasTurn = true;
+                review(ordered);
+                done.run();
+            });
+        }
+    }
+
+    /** @param isOrdered whether the binding carries an operator's order, which needs no turn */
+    void review(boolean isOrdered) {
+        if (!tenure.isOpen()) {
+            return;
+        }
+        ordered = isOrdered;
+        Reason reason = current();
+        if (reason == null) {
+            hasTurn = false;
+            if (awaited != null) {
+                awaited = null;
+                wait++;
+                ownership.apps().cancelQuiet(tenure);
+            }
+        } else if (!ownership.apps().isBusy(tenure.slot())) {
+            retire.accept(reason.text());
+        } else if (awaited == null || awaited.urgent() != reason.urgent()) {
+            awaited = reason;
+            long thisWait = ++wait;
+            ownership.apps().awaitQuiet(tenure, reason.urgent(), quiet -> context.scheduler()
+                    .execute(() -> {
+                        if (thisWait == wait && tenure.isOpen()) {
+                            waited(quiet);
+                        }
+                    }));
+        }
+    }
+
+    /** Has the roster name a box that is not among these, for as long as the reason stands. */
+    void sendAway(Set<String> tried, Supplier<@Nullable String> reason) {
+        ownership.heirRequests().add(tenure.slot(), () -> {
+            String text = reason.get();
+            Member heir = text != null && tenure.isOpen() && ownership.shouldHold(tenure.slot()) ? other(tried) : null;
+            if (text != null && heir != null) {
+                sentAwayFor = new Reason(text, true);
+            } else if (text == null) {
+                sentAwayFor = null;
+            }
+            return heir;
+        });
+    }
+
+    private @Nullable Reason current() {
+        return ordered ? ORDERED : hasTurn ? due() : null;
+    }
+
+    private @Nullable Reason due() {
+        Reason reason = why.get();
+        if (reason == null || reason.urgent()) {
+            return reason;
+        }
+        return sentAwayFor != null ? sentAwayFor : context.now().isBefore(busyUntil) ? null : reason;
+    }
+
+    private void waited(boolean quiet) {
+        Reason reason = current();
+        if (reason != null && quiet) {
+            retire.accept(reason.text());
+            return;
+        }
+        if (reason != null && !reason.urgent()) {
+            context.report(Event.REBALANCING, "keeping slot %d: a move would cut its requests".formatted(tenure.slot()));
+            busyUntil = context.now().plus(BUSY_FOR);
+            context.at(busyUntil, () -> request(why));
+            ownership.heirRequests().add(tenure.slot(), this::selfIfStillRebalanced);
+        }
+        review(ordered);
+    }
+
+    private @Nullable Member selfIfStillRebalanced() {
+        return tenure.isOpen() && !ordered && Reason.REBALANCING.equals(why.get())
+                ? ownership.roster().member(ownership.self().number())
+                : null;
+    }
+
+    /** Another pool is the likeliest to differ from this box. */
+    private @Nullable Member other(Set<String> tried) {
+        Member self = ownership.roster().member(ownership.self().number());
+        if (self == null) {
+            return null;
+        }
+        List<Member> untried = Fitness.of(ownership.roster(), _ -> false, true).fit().stream()
+                .filter(member -> !member.box().equals(self.box()) && !tried.contains(member.box()))
+                .toList();
+        List<Member> elsewhere = untried.stream()
+                .filter(member -> !member.profile().pool().equals(self.profile().pool()))
+                .toList();
+        List<Member> choice = elsewhere.isEmpty() ? untried : elsewhere;
+        return choice.isEmpty() ? null : choice.get(context.random().nextInt(choice.size()));
+    }
+}
