@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import lamplighter.box.guard.GuardLink;
+import lamplighter.box.process.Ending;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.BootClock;
@@ -60,11 +61,11 @@ public final class GuardedLauncher implements Launcher {
             }
 
             @Override
-            public void gone(int run, String why) {
+            public void gone(int run, Ending ending) {
                 portsByRun.remove(run);
                 stateApi.revoke(token);
                 port.close();
-                listener.gone(run, why);
+                listener.gone(run, ending);
             }
         });
         portsByRun.put(id, port.port());

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import lamplighter.box.process.Ending;
 import lamplighter.box.process.Runner;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
@@ -182,9 +183,12 @@ public final class OnDemandApp implements App, Runner.Listener {
     }
 
     @Override
-    public void gone(int goneRun, String why) {
+    public void gone(int goneRun, Ending ending) {
+        String why = ending.why();
         giveUp.cancel();
-        String cause = state == State.ENDING ? failure : why;
+        boolean blameless =
+                ending.kind() == Ending.Kind.INTERRUPTED || (ending.kind() == Ending.Kind.CLEAN && hasListened);
+        String cause = state == State.ENDING ? failure : blameless ? null : why;
         state = State.ASLEEP;
         upstream = null;
         failure = null;

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.box.apps.Launcher;
+import lamplighter.box.process.Ending;
 import lamplighter.box.process.Runner;
 import lamplighter.node.HostPort;
 import lamplighter.protocol.box.Gate;
@@ -69,7 +70,7 @@ final class InProcessLauncher implements Launcher {
             ownership.end();
             traffic.execute(() -> {
                 endings.remove(run);
-                listener.gone(run, why);
+                listener.gone(run, Ending.other(why));
             });
         });
         return OptionalInt.of(run);

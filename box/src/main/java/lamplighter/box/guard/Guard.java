@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import lamplighter.box.process.Ending;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.box.process.Secrets;
@@ -139,7 +140,7 @@ final class Guard implements Runner.Listener {
     }
 
     @Override
-    public void gone(int run, String why) {
-        agent.send(new ToAgent.Gone(run, why));
+    public void gone(int run, Ending ending) {
+        agent.send(new ToAgent.Gone(run, ending));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import lamplighter.box.process.Ending;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
@@ -103,7 +104,7 @@ public final class GuardLink {
         } while (runs.containsKey(lastRun));
         var run = new Run(lastRun, app, port, environment);
         if (lost.isDone()) {
-            scheduler.execute(() -> listener.gone(run.id(), "never started"));
+            scheduler.execute(() -> listener.gone(run.id(), Ending.other("never started")));
             return run.id();
         }
         runs.put(run.id(), new Entry(run, listener, new ArrayDeque<>()));
@@ -145,7 +146,7 @@ public final class GuardLink {
             case ToAgent.Alive _ -> ready.complete(null);
             case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
             case ToAgent.Confirmed(int run, boolean stillRuns) -> scheduler.execute(() -> confirmed(run, stillRuns));
-            case ToAgent.Gone(int run, String why) -> scheduler.execute(() -> reports.gone(run, why));
+            case ToAgent.Gone(int run, Ending ending) -> scheduler.execute(() -> reports.gone(run, ending));
         }
     }
 
@@ -197,10 +198,10 @@ public final class GuardLink {
         }
 
         @Override
-        public void gone(int run, String why) {
+        public void gone(int run, Ending ending) {
             Entry entry = runs.remove(run);
             if (entry != null) {
-                entry.listener().gone(run, why);
+                entry.listener().gone(run, ending);
                 entry.questions().forEach(question -> question.accept(false));
             }
             if (lost.isDone() && runs.isEmpty()) {

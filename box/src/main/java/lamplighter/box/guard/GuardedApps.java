@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import lamplighter.box.process.Ending;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.protocol.time.LocalTick;
@@ -103,10 +104,10 @@ final class GuardedApps implements Runner.Listener {
     }
 
     @Override
-    public void gone(int run, String why) {
+    public void gone(int run, Ending ending) {
         running.remove(run);
         if (whenAllGone == null) {
-            agent.gone(run, why);
+            agent.gone(run, ending);
         } else if (running.isEmpty()) {
             whenAllGone.run();
         }
@@ -115,7 +116,7 @@ final class GuardedApps implements Runner.Listener {
     private boolean cancelStart(int run) {
         boolean cancelled = waiting.removeIf(candidate -> candidate.id() == run);
         if (cancelled) {
-            agent.gone(run, "never started");
+            agent.gone(run, Ending.interrupted("never started"));
         }
         return cancelled;
     }

@@ -1,6 +1,7 @@
 package lamplighter.box.guard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import lamplighter.box.process.Ending;
 
 /** What a guard tells its agent. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
@@ -14,5 +15,5 @@ sealed interface ToAgent {
     record Confirmed(int run, boolean stillRuns) implements ToAgent {}
 
     /** No process of the run is left. */
-    record Gone(int run, String why) implements ToAgent {}
+    record Gone(int run, Ending ending) implements ToAgent {}
 }

@@ -45,7 +45,7 @@ final class CommandRunner implements Runner {
 
     private static final class Life {
         Phase phase = Phase.RUNNING;
-        String why = "stopped";
+        Ending ending = Ending.other("stopped");
     }
 
     CommandRunner(RunnerSettings settings, Scheduler scheduler, Listener listener) {
@@ -68,7 +68,7 @@ final class CommandRunner implements Runner {
             lastResort.arm();
             process = builder.start();
         } catch (IOException e) {
-            forget(run.id(), "could not be started: " + e.getMessage());
+            forget(run.id(), Ending.other("could not be started: " + e.getMessage()));
             return;
         }
         processes.markEarly(process, run.id());
@@ -95,7 +95,7 @@ final class CommandRunner implements Runner {
     private void exited(Life life, int status) {
         if (life.phase == Phase.RUNNING) {
             life.phase = Phase.KILLING;
-            life.why = "exited with status " + status;
+            life.ending = Ending.exited(status);
         }
         sweepSoon();
     }
@@ -119,7 +119,7 @@ final class CommandRunner implements Runner {
     public void kill(int run) {
         Life life = lives.get(run);
         if (life != null && life.phase != Phase.KILLING) {
-            life.why = life.phase == Phase.ASKED ? "killed, as it did not exit when asked" : "killed";
+            life.ending = Ending.other(life.phase == Phase.ASKED ? "killed, as it did not exit when asked" : "killed");
             life.phase = Phase.KILLING;
             sweepSoon();
         }
@@ -170,7 +170,7 @@ final class CommandRunner implements Runner {
         }
         Map.copyOf(lives).forEach((run, life) -> {
             if (life.phase != Phase.RUNNING && membershipDiff.provesGone(run)) {
-                forget(run, life.why);
+                forget(run, life.ending);
             } else if (life.phase == Phase.TO_BE_ASKED && !frozen) {
                 life.phase = Phase.ASKED;
             }
@@ -182,12 +182,12 @@ final class CommandRunner implements Runner {
         }
     }
 
-    private void forget(int run, String why) {
+    private void forget(int run, Ending ending) {
         lives.remove(run);
         if (lives.isEmpty()) {
             lastResort.disarm();
         }
-        listener.gone(run, why);
+        listener.gone(run, ending);
     }
 
     private Signal signalFor(int run) {

@@ -49,12 +49,12 @@ final class DriverRun {
     private final DriverListings listings;
     private final Scheduler scheduler;
     private final BooleanSupplier boxIsFrozen;
-    private final Consumer<String> gone;
+    private final Consumer<Ending> gone;
     private Wish wish = Wish.RUN;
     private Call call = Call.NONE;
     private Runnable abortCall = () -> {};
     private boolean isFrozen;
-    private String why = "stopped";
+    private Ending ending = Ending.other("stopped");
 
     DriverRun(
             String app,
@@ -64,7 +64,7 @@ final class DriverRun {
             DriverListings listings,
             Scheduler scheduler,
             BooleanSupplier boxIsFrozen,
-            Consumer<String> gone) {
+            Consumer<Ending> gone) {
         this.app = app;
         this.environment = environment;
         this.settings = settings;
@@ -103,9 +103,13 @@ final class DriverRun {
     }
 
     void kill(String cause) {
+        kill(Ending.other(cause));
+    }
+
+    private void kill(Ending cause) {
         if (wish != Wish.KILL) {
             wish = Wish.KILL;
-            why = cause;
+            ending = cause;
             abortCall.run();
             proceed();
         }
@@ -115,7 +119,7 @@ final class DriverRun {
     void proceed() {
         boolean frozen = boxIsFrozen.getAsBoolean();
         if (frozen && call == Call.SLOW) {
-            kill("killed, as the lease lapsed while it was starting or stopping");
+            kill(Ending.interrupted("killed, as the lease lapsed while it was starting or stopping"));
         } else if (call == Call.NONE && wish == Wish.KILL) {
             killAndConfirm(FIRST_RETRY);
         } else if (call == Call.NONE && isFrozen != frozen) {
@@ -149,7 +153,7 @@ final class DriverRun {
         call = Call.ENDING;
         listings.ask(outcome -> {
             if (outcome instanceof Done(List<String> apps) && !apps.contains(app)) {
-                gone.accept(why);
+                gone.accept(ending);
                 return;
             }
             String obstacle = outcome instanceof Failed(String cause) ? cause : "the driver still lists it";

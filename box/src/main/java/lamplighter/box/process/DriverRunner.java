@@ -43,7 +43,7 @@ final class DriverRunner implements Runner {
         try {
             lastResort.arm();
         } catch (IOException e) {
-            listener.gone(run.id(), "could not be started: " + e.getMessage());
+            listener.gone(run.id(), Ending.other("could not be started: " + e.getMessage()));
             return;
         }
         track(run).start(address -> listener.started(run.id(), address));
@@ -55,16 +55,16 @@ final class DriverRunner implements Runner {
     }
 
     private DriverRun track(Run run) {
-        DriverRun life = life(run.app(), run.environment(), why -> {
+        DriverRun life = life(run.app(), run.environment(), ending -> {
             lives.remove(run.id());
             disarmIfIdle();
-            listener.gone(run.id(), why);
+            listener.gone(run.id(), ending);
         });
         lives.put(run.id(), life);
         return life;
     }
 
-    private DriverRun life(String app, Map<String, String> environment, Consumer<String> gone) {
+    private DriverRun life(String app, Map<String, String> environment, Consumer<Ending> gone) {
         return new DriverRun(app, environment, settings, driver, listings, scheduler, () -> frozen, gone);
     }
 

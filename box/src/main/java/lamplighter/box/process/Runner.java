@@ -36,6 +36,6 @@ public interface Runner {
         /** The app is to be reached at this host and port, once it listens. */
         void started(int run, String address);
 
-        void gone(int run, String why);
+        void gone(int run, Ending ending);
     }
 }

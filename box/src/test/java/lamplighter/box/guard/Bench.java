@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import lamplighter.box.apps.TrafficThread;
+import lamplighter.box.process.Ending;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
@@ -61,8 +62,8 @@ final class Bench implements Runner.Listener, AutoCloseable {
     }
 
     @Override
-    public void gone(int run, String why) {
-        gone.put(run, why);
+    public void gone(int run, Ending ending) {
+        gone.put(run, ending.why());
     }
 
     @Override

@@ -66,7 +66,9 @@ public record Beat(
             int slots,
             long digest,
             List<Integer> busy,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) List<AppLoad> apps) {
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<AppLoad> apps) {
         public static final Load NONE = new Load(0, 0, List.of(), List.of());
 
         public Load {

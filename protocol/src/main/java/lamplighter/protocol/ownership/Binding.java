@@ -45,8 +45,12 @@ public record Binding(
         StoreTime since,
         SortedMap<String, byte[]> states,
         SortedMap<String, Long> purged,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> restarts,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, List<String>> failedOn) {
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        SortedMap<String, String> restarts,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        SortedMap<String, List<String>> failedOn) {
 
     public static final String PREFIX = "apps/";
     public static final int MAX_STATE_BYTES = 4096;
@@ -76,9 +80,32 @@ public record Binding(
     }
 
     /** With no restart asked for, and no app known to fail. */
-    public Binding(int slot, long generation, long sequence, String write, @Nullable Owner owner, long catalog,
-            @Nullable Order order, String cause, StoreTime since, SortedMap<String, byte[]> states, SortedMap<String, Long> purged) {
-        this(slot, generation, sequence, write, owner, catalog, order, cause, since, states, purged, new TreeMap<>(), new TreeMap<>());
+    public Binding(
+            int slot,
+            long generation,
+            long sequence,
+            String write,
+            @Nullable Owner owner,
+            long catalog,
+            @Nullable Order order,
+            String cause,
+            StoreTime since,
+            SortedMap<String, byte[]> states,
+            SortedMap<String, Long> purged) {
+        this(
+                slot,
+                generation,
+                sequence,
+                write,
+                owner,
+                catalog,
+                order,
+                cause,
+                since,
+                states,
+                purged,
+                new TreeMap<>(),
+                new TreeMap<>());
     }
 
     public static String key(int slot) {
@@ -109,7 +136,19 @@ public record Binding(
             merged = new Order(Math.max(order.floor(), more.floor()), Math.max(order.catalog(), more.catalog()), purge);
         }
         return new Binding(
-                slot, generation, sequence + 1, newWrite, owner, catalog, merged, cause, since, states, purged, restarts, failedOn);
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                owner,
+                catalog,
+                merged,
+                cause,
+                since,
+                states,
+                purged,
+                restarts,
+                failedOn);
     }
 
     /** Asks the owner to restart one app. New code may start where the old did not, so its failures are forgotten. */
@@ -118,14 +157,40 @@ public record Binding(
         asked.put(app, newWrite);
         var failures = new TreeMap<>(failedOn);
         failures.remove(app);
-        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, states, purged, asked, failures);
+        return new Binding(
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                owner,
+                catalog,
+                order,
+                cause,
+                since,
+                states,
+                purged,
+                asked,
+                failures);
     }
 
     /** @param done as in {@link #restarts}; an app that was asked for again meanwhile stays */
     Binding restarted(Map<String, String> done, String newWrite) {
         var left = new TreeMap<>(restarts);
         done.forEach(left::remove);
-        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, states, purged, left, failedOn);
+        return new Binding(
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                owner,
+                catalog,
+                order,
+                cause,
+                since,
+                states,
+                purged,
+                left,
+                failedOn);
     }
 
     /**
@@ -167,16 +232,54 @@ public record Binding(
         failures.keySet().removeAll(due.purge().keySet());
         long next = Math.max(generation, Math.max(floor, due.floor())) + 1;
         return new Binding(
-                slot, next, sequence + 1, newWrite, heir, Math.max(catalog, due.catalog()), null, why, now, kept, gone, new TreeMap<>(), failures);
+                slot,
+                next,
+                sequence + 1,
+                newWrite,
+                heir,
+                Math.max(catalog, due.catalog()),
+                null,
+                why,
+                now,
+                kept,
+                gone,
+                new TreeMap<>(),
+                failures);
     }
 
     Binding released(String newWrite, String why, StoreTime now, SortedMap<String, List<String>> failures) {
-        return new Binding(slot, generation, sequence + 1, newWrite, null, catalog, order, why, now, states, purged, restarts, failures);
+        return new Binding(
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                null,
+                catalog,
+                order,
+                why,
+                now,
+                states,
+                purged,
+                restarts,
+                failures);
     }
 
     Binding committing(Map<String, byte[]> commits, String newWrite) {
         var next = new TreeMap<>(states);
         next.putAll(commits);
-        return new Binding(slot, generation, sequence + 1, newWrite, owner, catalog, order, cause, since, next, purged, restarts, failedOn);
+        return new Binding(
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                owner,
+                catalog,
+                order,
+                cause,
+                since,
+                next,
+                purged,
+                restarts,
+                failedOn);
     }
 }

@@ -84,12 +84,16 @@ final class Handover {
         } else if (awaited == null || awaited.urgent() != reason.urgent()) {
             awaited = reason;
             long thisWait = ++wait;
-            ownership.apps().awaitQuiet(tenure, reason.urgent(), quiet -> context.scheduler()
-                    .execute(() -> {
-                        if (thisWait == wait && tenure.isOpen()) {
-                            waited(quiet);
-                        }
-                    }));
+            ownership
+                    .apps()
+                    .awaitQuiet(
+                            tenure,
+                            reason.urgent(),
+                            quiet -> context.scheduler().execute(() -> {
+                                if (thisWait == wait && tenure.isOpen()) {
+                                    waited(quiet);
+                                }
+                            }));
         }
     }
 
@@ -126,7 +130,8 @@ final class Handover {
             return;
         }
         if (reason != null && !reason.urgent()) {
-            context.report(Event.REBALANCING, "keeping slot %d: a move would cut its requests".formatted(tenure.slot()));
+            context.report(
+                    Event.REBALANCING, "keeping slot %d: a move would cut its requests".formatted(tenure.slot()));
             busyUntil = context.now().plus(BUSY_FOR);
             context.at(busyUntil, () -> request(why));
             ownership.heirRequests().add(tenure.slot(), this::selfIfStillRebalanced);

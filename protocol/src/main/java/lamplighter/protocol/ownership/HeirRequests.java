@@ -46,8 +46,10 @@ final class HeirRequests {
     }
 
     private void attemptAfter(Duration wait) {
-        context.after(context.jitter(wait), () -> follower.refresh(() -> context.scheduler()
-                .execute(() -> attempt(Spans.min(LONGEST_WAIT, wait.multipliedBy(2))))));
+        context.after(
+                context.jitter(wait),
+                () -> follower.refresh(() ->
+                        context.scheduler().execute(() -> attempt(Spans.min(LONGEST_WAIT, wait.multipliedBy(2))))));
     }
 
     private void attempt(Duration nextWait) {

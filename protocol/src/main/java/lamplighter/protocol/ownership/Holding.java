@@ -202,10 +202,15 @@ public final class Holding implements Tenure {
 
     private void restart(String app, String request) {
         if (isOpen() && !request.equals(restartsBegun.put(app, request))) {
-            ownership.apps().restart(this, app, () -> context.scheduler().execute(() -> {
-                restartsDone.put(app, request);
-                proceed();
-            }));
+            ownership
+                    .apps()
+                    .restart(
+                            this,
+                            app,
+                            () -> context.scheduler().execute(() -> {
+                                restartsDone.put(app, request);
+                                proceed();
+                            }));
         }
     }
 
@@ -266,7 +271,10 @@ public final class Holding implements Tenure {
         calling = true;
         phase = Phase.RELEASING;
         Binding next = binding.released(
-                context.uniqueId(), reason, ownership.follower().storeNow(), startFailures.atRelease(binding, ownership.self().box()));
+                context.uniqueId(),
+                reason,
+                ownership.follower().storeNow(),
+                startFailures.atRelease(binding, ownership.self().box()));
         ConditionalWrite.start(context, next.replacing(tag), outcome -> {
             switch (outcome) {
                 case ConditionalWrite.Landed _ -> {
