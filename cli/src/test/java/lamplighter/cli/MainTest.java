@@ -34,6 +34,8 @@ class MainTest {
         "cluster set lease, is not KEY=VALUE",
         "cluster set budget=lots, must be a whole number",
         "cluster set rebalance=yes, must be on or off",
+        "cluster set orphan-wait=2m, from 0s to 60s",
+        "cluster set retry-reads=1, must be on or off",
         "cluster set witness=on witness=off, given twice",
         "up --boxes 0, --boxes must be from 1"
     })

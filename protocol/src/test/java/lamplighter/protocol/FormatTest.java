@@ -1,5 +1,6 @@
 package lamplighter.protocol;
 
+import lamplighter.protocol.cluster.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +46,7 @@ class FormatTest {
         return Stream.of(
                 new Golden(Cluster.class, """
                         {"format":1,"id":"c"}"""),
+                new Golden(Settings.class, SETTINGS.replace("}", ",\"orphanWaitMillis\":15000,\"retryReads\":true}")),
                 new Golden(Beat.class, BEAT),
                 new Golden(Beat.class, BEAT.replace("\"verdict\"", """
         "sent":[{"revision":12,"afterMillis":2300}],"verdict\"""")),

@@ -33,7 +33,7 @@ final class ScenarioCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "FILE")
     private List<Path> files;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "lease, budget, rebalance, witness or slots.")
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "As for 'cluster set'.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
     @Option(names = "--seed", paramLabel = "N", description = "In place of the file's.")
@@ -104,6 +104,10 @@ final class ScenarioCommand implements Callable<Integer> {
             return settings.withRebalance(value.equals("on"));
         } else if (setting.matches("witness=(on|off)")) {
             return settings.withWitness(value.equals("on"));
+        } else if (setting.matches("orphan-wait=[0-9.]+s")) {
+            return settings.withOrphanWaitMillis(Math.round(1000 * Double.parseDouble(value.replace("s", ""))));
+        } else if (setting.matches("retry-reads=(on|off)")) {
+            return settings.withRetryReads(value.equals("on"));
         }
         throw new IllegalArgumentException(
                 setting + " is no setting: try lease=8s, budget=3000, rebalance=off, witness=on or slots=16384");

@@ -16,6 +16,8 @@ import picocli.CommandLine.Parameters;
             "  budget=N          The requests a second that the bucket takes before it throttles.",
             "  rebalance=on|off  Whether hostnames move to even out the load.",
             "  witness=on|off    Whether edges witness leases: faster failover, at the price of trusting an edge.",
+            "  orphan-wait=D     0s to 60s. How long edges hold a request for a hostname whose box is known dead.",
+            "  retry-reads=on|off  Whether a GET or HEAD that a dead box left unanswered goes to the next owner.",
             "  slots=N           How many objects new apps are spread over. It can only be raised.",
             "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
         })

@@ -24,6 +24,7 @@ final class ShowClusterCommand extends ReportingCommand {
         CatalogHead catalog = view.catalog();
         Duration lease = roster.timings().lease();
         String leaseSetting = settings.leaseMillis() == 0 ? "auto" : Durations.format(lease);
+        String orphanWait = Durations.format(Duration.ofMillis(settings.orphanWaitMillis()));
 
         var json = object().put("cluster", view.id()).put("format", Cluster.FORMAT);
         json.putObject("settings")
@@ -31,6 +32,8 @@ final class ShowClusterCommand extends ReportingCommand {
                 .put("budget", settings.budget())
                 .put("rebalance", onOrOff(settings.rebalance()))
                 .put("witness", onOrOff(settings.witness()))
+                .put("orphan-wait", orphanWait)
+                .put("retry-reads", onOrOff(settings.retryReads()))
                 .put("slots", catalog.slotLimit());
         json.put("lease_ms", lease.toMillis())
                 .put("epoch", roster.epoch())
@@ -52,7 +55,9 @@ final class ShowClusterCommand extends ReportingCommand {
                         .row("budget", settings.budget() + " requests a second")
                         .row("rebalance", onOrOff(settings.rebalance()))
                         .row("witness", onOrOff(settings.witness()))
-                        .row("slots", catalog.slotLimit() + " (" + roster.slots() + " in use)"));
+.row("orphan-wait", orphanWait)
+.row("retry-reads", onOrOff(settings.retryReads()))
+.row("slots", catalog.slotLimit() + " (" + roster.slots() + " in use)"));
         return 0;
     }
 

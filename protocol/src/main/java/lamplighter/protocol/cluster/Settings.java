@@ -1,5 +1,8 @@
 package lamplighter.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import java.util.Optional;
 
 /**
@@ -7,9 +10,20 @@ import java.util.Optional;
  *
  * @param leaseMillis the lease, or 0 to follow the fleet's size and the budget
  * @param budget the requests a second that the bucket takes before it throttles
+ * @param orphanWaitMillis how long edges hold a request that arrives for a known orphan
+ * @param retryReads whether a GET or HEAD that a dead box left unanswered goes to the next owner
  */
-public record Settings(long leaseMillis, int budget, boolean rebalance, boolean witness) {
-    public static final Settings DEFAULT = new Settings(0, 3000, true, false);
+public record Settings(long leaseMillis, int budget, boolean rebalance, boolean witness,
+        // Saves the requests of a failover's last few tenths of a second. Off, because users are promised that an orphan's
+        // requests are refused. Turn it on where clients do not retry. See journal/holding-requests.md.
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long orphanWaitMillis,
+        // Saves the reads that were in flight at a death. Off, because the app may have acted on one. Turn it on where no
+        // GET has side effects. See journal/holding-requests.md.
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retryReads) {
+    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false);
+
+    /** Every orphan has an owner by then. */
+    private static final long LONGEST_ORPHAN_WAIT_MILLIS = 60_000;
 
     /** A lone survivor has about 25 s for its claims, at two requests each, within 88% of the budget. */
     private static final int SLOTS_PER_REQUEST = 11;
@@ -23,6 +37,9 @@ public record Settings(long leaseMillis, int budget, boolean rebalance, boolean 
         }
         if (budget < 100 || budget > 1_000_000) {
             throw new IllegalArgumentException("the budget must be from 100 to 1000000 requests a second");
+        }
+        if (orphanWaitMillis < 0 || orphanWaitMillis > LONGEST_ORPHAN_WAIT_MILLIS) {
+            throw new IllegalArgumentException("orphan-wait must be from 0s to 60s");
         }
     }
 
@@ -38,18 +55,26 @@ public record Settings(long leaseMillis, int budget, boolean rebalance, boolean 
     }
 
     public Settings withLeaseMillis(long value) {
-        return new Settings(value, budget, rebalance, witness);
+        return new Settings(value, budget, rebalance, witness, orphanWaitMillis, retryReads);
     }
 
     public Settings withBudget(int value) {
-        return new Settings(leaseMillis, value, rebalance, witness);
+        return new Settings(leaseMillis, value, rebalance, witness, orphanWaitMillis, retryReads);
     }
 
     public Settings withRebalance(boolean value) {
-        return new Settings(leaseMillis, budget, value, witness);
+        return new Settings(leaseMillis, budget, value, witness, orphanWaitMillis, retryReads);
     }
 
     public Settings withWitness(boolean value) {
-        return new Settings(leaseMillis, budget, rebalance, value);
+        return new Settings(leaseMillis, budget, rebalance, value, orphanWaitMillis, retryReads);
+    }
+
+    public Settings withOrphanWaitMillis(long value) {
+        return new Settings(leaseMillis, budget, rebalance, witness, value, retryReads);
+    }
+
+    public Settings withRetryReads(boolean value) {
+        return new Settings(leaseMillis, budget, rebalance, witness, orphanWaitMillis, value);
     }
 }
