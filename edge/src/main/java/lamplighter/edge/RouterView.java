@@ -3,7 +3,6 @@ package lamplighter.edge;
 import lamplighter.edge.admin.Fleet;
 import lamplighter.edge.proxy.Routes;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.link.EdgeRegistration;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.routing.Decision;
@@ -29,11 +28,7 @@ record RouterView(Router router) implements Routes, Fleet {
 
     @Override
     public @Nullable String trouble() {
-        if (router.isOneTooMany()) {
-            return EdgeRegistration.FULL;
-        }
-        String damage = router.damage();
-        return damage != null || router.isReady() ? damage : "this edge has yet to read the roster and the catalog";
+        return router.trouble();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package lamplighter.protocol;
 
-import lamplighter.protocol.cluster.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Hashes;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;

@@ -102,7 +102,8 @@ class LinkTest {
         for (int i = 0; i < 5000; i++) {
             assertThat(box.next()).isEqualTo(new ToBox.Vouch(1, i));
         }
-        var word = new ToEdge.Word(1, 2, 3, Collections.nCopies(40_000, new ToEdge.Held(1, 2, 3, false)), List.of());
+        var word = new ToEdge.Word(
+                1, 2, 3, Collections.nCopies(40_000, new ToEdge.Held(1, 2, 3, false)), List.of(), 0L, 0L);
         boxThread.execute(() -> accepted.join().send(word));
         assertThat(word.equals(edge.next())).isTrue();
         boxThread.execute(() -> accepted.join().close());
@@ -116,7 +117,7 @@ class LinkTest {
         assertThat(box.next()).isEqualTo(HELLO);
         var stuck = new CompletableFuture<Void>();
         boxThread.execute(stuck::join);
-        var hint = new ToBox.Hint(1, 1, Collections.nCopies(10_000, 1_000_000));
+        var hint = new ToBox.Hint(1, 1, Collections.nCopies(10_000, 1_000_000), 0L);
         try {
             for (int i = 0; i < 2000 && edge.heard.isEmpty(); i++) {
                 edgeThread.submit(() -> link.send(hint)).get();

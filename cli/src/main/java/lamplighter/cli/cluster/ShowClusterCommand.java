@@ -55,9 +55,9 @@ final class ShowClusterCommand extends ReportingCommand {
                         .row("budget", settings.budget() + " requests a second")
                         .row("rebalance", onOrOff(settings.rebalance()))
                         .row("witness", onOrOff(settings.witness()))
-.row("orphan-wait", orphanWait)
-.row("retry-reads", onOrOff(settings.retryReads()))
-.row("slots", catalog.slotLimit() + " (" + roster.slots() + " in use)"));
+                        .row("orphan-wait", orphanWait)
+                        .row("retry-reads", onOrOff(settings.retryReads()))
+                        .row("slots", catalog.slotLimit() + " (" + roster.slots() + " in use)"));
         return 0;
     }
 

@@ -23,7 +23,8 @@ public final class Refusals {
             case UNKNOWN_HOSTNAME -> "No app has this hostname.";
             case NO_OWNER -> "The app has no live box yet.";
             case BOX_SILENT -> "The app's box is not answering.";
-            case NOT_OWNER, MOVING, STALE_CATALOG -> "The app is moving between boxes.";
+            case NOT_OWNER, MOVING -> "The app is moving between boxes.";
+            case STALE_CATALOG -> "This edge's list of hostnames is out of date.";
             case LEASE_LAPSED -> "The app's box has lost its lease.";
             case STARTING -> "This edge is starting.";
             case BUCKET_AWAY -> "The bucket cannot be reached.";

@@ -52,6 +52,7 @@ final class EdgeSessions {
     private LocalTick toldUntil = LocalTick.LONG_AGO;
     private LocalTick lastHeard;
     private LocalTick heardSince;
+    private long newestCatalog = -1;
 
     EdgeSessions(Scope scope, String incarnation, Speaker speaker) {
         this.scope = scope;
@@ -175,6 +176,7 @@ final class EdgeSessions {
                 if (message instanceof ToBox.Hint asked) {
                     heardSince = isDeserted() ? context.now() : heardSince;
                     hint = asked.serial();
+                    newestCatalog = Math.max(newestCatalog, Objects.requireNonNullElse(asked.catalog(), -1L));
                     hintAt = context.now();
                     lastHeard = hintAt;
                     owed = true;
@@ -201,7 +203,9 @@ final class EdgeSessions {
             long leaseMillis = context.now().isBefore(until)
                     ? Timings.surely(until.since(hintAt)).toMillis()
                     : 0;
-            link.send(new ToEdge.Word(hint, leaseMillis, speaker.epoch(), held, dropped));
+            long bucketAge =
+                    context.now().since(context.bucketHealth().answeredAt()).toMillis();
+            link.send(new ToEdge.Word(hint, leaseMillis, speaker.epoch(), held, dropped, bucketAge, newestCatalog));
         }
     }
 }

@@ -31,6 +31,7 @@ public final class BucketHealth {
     private LocalTick spellEnds = LocalTick.LONG_AGO;
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
     private LocalTick returnedAt = LocalTick.LONG_AGO;
+    private LocalTick answeredAt = LocalTick.LONG_AGO;
     private @Nullable LocalTick waitingSince;
     private @Nullable Failure lastFailure;
 
@@ -42,6 +43,7 @@ public final class BucketHealth {
 
     public void answered(Duration latency, LocalTick now) {
         heard(now);
+        answeredAt = now;
         lastingThrottledShare -= LASTING_WEIGHT * lastingThrottledShare;
         latencyNanos += WEIGHT_OF_NEWEST * (Spans.min(latency, LONGEST_SAMPLE).toNanos() - latencyNanos);
         throttledShare -= WEIGHT_OF_NEWEST * throttledShare;
@@ -107,6 +109,11 @@ public final class BucketHealth {
     /** Whether it has been refusing most calls. What room there is then belongs to the beats. */
     public boolean choked() {
         return lastingThrottledShare > CHOKED;
+    }
+
+    /** When a call last got a verdict, which a throttle is not. */
+    public LocalTick answeredAt() {
+        return answeredAt;
     }
 
     /** When the bucket was first heard from after its latest outage. */

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class CatalogFollower {
 
     private long floor;
     private long recovered;
-    private boolean reading;
+    private @Nullable LocalTick readingSince;
     private boolean readAgain;
     private Scheduler.Timer nextPoll = Scheduler.Timer.NONE;
 
@@ -50,11 +51,11 @@ public final class CatalogFollower {
 
     /** Makes sure that a read begins after this call, without waiting for the next poll. */
     public void refreshNow() {
-        if (reading) {
+        if (readingSince != null) {
             readAgain = true;
             return;
         }
-        reading = true;
+        readingSince = context.now();
         readAgain = false;
         nextPoll.cancel();
         nextPoll = context.after(POLL, this::refreshNow);
@@ -67,6 +68,11 @@ public final class CatalogFollower {
                 finish(changes);
             });
         });
+    }
+
+    /** For how long the read under way has been going. */
+    public Duration unanswered() {
+        return readingSince == null ? Duration.ZERO : context.now().since(readingSince);
     }
 
     /** Takes the roster's floor, which {@code recover} raises only once it has rebuilt the catalog. */
@@ -171,7 +177,7 @@ public final class CatalogFollower {
     }
 
     private void finish(boolean news) {
-        reading = false;
+        readingSince = null;
         if (readAgain) {
             refreshNow();
         }

@@ -1,8 +1,8 @@
 package lamplighter.protocol.cluster;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Optional;
 
 /**
@@ -13,13 +13,21 @@ import java.util.Optional;
  * @param orphanWaitMillis how long edges hold a request that arrives for a known orphan
  * @param retryReads whether a GET or HEAD that a dead box left unanswered goes to the next owner
  */
-public record Settings(long leaseMillis, int budget, boolean rebalance, boolean witness,
-        // Saves the requests of a failover's last few tenths of a second. Off, because users are promised that an orphan's
+public record Settings(
+        long leaseMillis,
+        int budget,
+        boolean rebalance,
+        boolean witness,
+        // Saves the requests of a failover's last few tenths of a second. Off, because users are promised that an
+        // orphan's
         // requests are refused. Turn it on where clients do not retry. See journal/holding-requests.md.
-        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long orphanWaitMillis,
-        // Saves the reads that were in flight at a death. Off, because the app may have acted on one. Turn it on where no
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long orphanWaitMillis,
+        // Saves the reads that were in flight at a death. Off, because the app may have acted on one. Turn it on where
+        // no
         // GET has side effects. See journal/holding-requests.md.
-        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retryReads) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean retryReads) {
     public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false);
 
     /** Every orphan has an owner by then. */

@@ -3,6 +3,7 @@ package lamplighter.protocol.link;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an edge says to a box. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -21,8 +22,13 @@ public sealed interface ToBox {
      *
      * @param epoch a roster that concerns this box, or 0
      * @param wanted slots that requests are waiting for
+     * @param catalog the version of the edge's catalog, for the box to pass on to other edges
      */
-    record Hint(long serial, long epoch, List<Integer> wanted) implements ToBox {}
+    record Hint(
+            long serial,
+            long epoch,
+            List<Integer> wanted,
+            @Nullable Long catalog) implements ToBox {}
 
     /** A witness's answer to a {@link ToEdge.Challenge}. */
     record Vouch(long term, long serial) implements ToBox {}

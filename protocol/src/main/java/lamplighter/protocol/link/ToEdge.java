@@ -3,6 +3,7 @@ package lamplighter.protocol.link;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a box says to an edge. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -15,8 +16,18 @@ public sealed interface ToEdge {
      * @param leaseMillis for how long after receiving that hint it may serve, or 0 if its lease is not running. The edge
      *     counts this from when it sent the hint, so a slow link buys no time.
      * @param epoch its roster's epoch
+     * @param bucketAgeMillis how long ago the bucket last answered it
+     * @param catalog the newest version of the catalog that any edge has told it of
      */
-    record Word(long hint, long leaseMillis, long epoch, List<Held> held, List<Integer> dropped) implements ToEdge {}
+    record Word(
+            long hint,
+            long leaseMillis,
+            long epoch,
+            List<Held> held,
+            List<Integer> dropped,
+            @Nullable Long bucketAgeMillis,
+            @Nullable Long catalog)
+            implements ToEdge {}
 
     /** @param leaving whether a handover has begun, so that it admits no more requests */
     record Held(int slot, long generation, long catalog, boolean leaving) {}

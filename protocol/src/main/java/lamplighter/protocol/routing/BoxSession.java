@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class BoxSession {
     /** What a contact needs from its router. */
     interface Hearer {
+        long catalogVersion();
+
         /** @param first whether it is the first word on a link, and so lists all that the box holds */
         void heard(BoxSession contact, ToEdge.Word word, boolean first);
 
@@ -147,7 +149,7 @@ final class BoxSession {
                 next = context.after(UNANSWERED, this::check);
             }
             hintsSent.put(++serial, context.now());
-            link.send(new ToBox.Hint(serial, epoch, List.copyOf(wanted)));
+            link.send(new ToBox.Hint(serial, epoch, List.copyOf(wanted), hearer.catalogVersion()));
             wanted.clear();
         }
 

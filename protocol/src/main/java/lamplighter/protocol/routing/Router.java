@@ -10,6 +10,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.link.EdgeRegistration;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
@@ -17,6 +18,7 @@ import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,7 @@ public final class Router {
     private final Routes routes;
     private final BoxSessions fleet;
     private final Demand demand;
+    private final Staleness staleness;
     private final Waiters waiters;
     private final EdgeKeyPublisher announcement;
     private final Debouncer review;
@@ -75,6 +78,7 @@ public final class Router {
         announcement = new EdgeKeyPublisher(context, profile, this::announced);
         review = new Debouncer(context, GATHER, waiters::review);
         catalog = new CatalogFollower(context, review::request);
+        staleness = new Staleness(context);
         routes = new Routes(this::routeChanged);
         String run = profile.name() + "/" + context.uniqueId();
         var hearing = new Hearing();
@@ -129,7 +133,10 @@ public final class Router {
             return new Decision.Hold(Refusal.STARTING);
         }
         Row row = catalog.lookup(hostname);
-        if (row == null) {
+        Staleness.Level stale = staleness.level();
+        if (stale == Staleness.Level.OUTDATED || (stale == Staleness.Level.CUT_OFF && row == null)) {
+            return new Decision.Refuse(Refusal.STALE_CATALOG);
+        } else if (row == null) {
             return new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
         } else if (!row.isLive()) {
             return new Decision.Hold(Refusal.MOVING); // It is between two apps (rule 10).
@@ -180,9 +187,22 @@ public final class Router {
         return announcement.isRefused();
     }
 
-    /** Whether the edge has what it needs to route. An outage of the bucket does not undo that. Any thread may ask. */
+    /** Why the edge should be given no traffic, or null. An outage of the bucket is no reason. Any thread may ask. */
+    public @Nullable String trouble() {
+        Staleness.Level stale = staleness.level();
+        if (isOneTooMany()) {
+            return EdgeRegistration.FULL;
+        } else if (damage() != null) {
+            return damage();
+        } else if (!announcement.isPublished() || catalog.version() < 0) {
+            return "this edge has yet to read the roster and the catalog";
+        }
+        return stale == Staleness.Level.CURRENT ? null : Staleness.describe(stale);
+    }
+
+    /** Any thread may ask. */
     public boolean isReady() {
-        return announcement.isPublished() && catalog.version() >= 0 && damage() == null;
+        return trouble() == null;
     }
 
     /** How long the member's lease runs, by its own word. Any thread may ask. */
@@ -232,6 +252,7 @@ public final class Router {
         if (follower.unanswered().compareTo(BUCKET_AWAY) > 0) {
             holdForBucketUntil = context.now().plus(BOXES_RESUME);
         }
+        staleness.review(Spans.max(follower.unanswered(), catalog.unanswered()), catalog.version());
         waiters.review();
         if (announcement.isPublished()) {
             demand.passOn(roster());
@@ -285,7 +306,13 @@ public final class Router {
 
     private final class Hearing implements BoxSession.Hearer {
         @Override
+        public long catalogVersion() {
+            return catalog.version();
+        }
+
+        @Override
         public void heard(BoxSession contact, ToEdge.Word word, boolean first) {
+            staleness.heard(word);
             routes.learn(contact, word, first, context.now());
             follower.reach(word.epoch(), () -> {});
             if (!waiters.isEmpty() && !isBucketAway()) {

@@ -67,7 +67,7 @@ class RouterTest {
         router.start();
         desk.bench.runUntil(() -> router.isReady() && !boxes.isEmpty());
         var held = new ToEdge.Held(desk.rows().getFirst().slot(), 1, 0, false);
-        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of()));
+        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, 0L));
         assertThat(router.peek("shop.example")).isInstanceOf(Decision.Forward.class);
         var asking = new CountDownLatch(1);
         var outcome = new AtomicReference<Decision>();
@@ -80,7 +80,7 @@ class RouterTest {
         asking.await();
 
         List<Integer> many = IntStream.range(0, 20_000).boxed().toList();
-        boxes.getFirst().received(new ToEdge.Word(1, 0, 0, List.of(), many));
+        boxes.getFirst().received(new ToEdge.Word(1, 0, 0, List.of(), many, 0L, 0L));
         request.join();
 
         assertThat(outcome).hasValue(new Decision.Hold(Refusal.MOVING));

@@ -53,6 +53,11 @@ public final class EdgeMachine extends Machine {
         resetSockets();
     }
 
+    /** What a load balancer would learn from its {@code /readyz}. */
+    public boolean isReady() {
+        return process.isAlive() && router.isReady();
+    }
+
     Router router() {
         return router;
     }

@@ -1,0 +1,86 @@
+package lamplighter.protocol.routing;
+
+import java.time.Duration;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.time.LocalTick;
+
+/**
+ * Tells an edge that has lost the bucket from an outage of the bucket itself, by the boxes' word.
+ *
+ * <p>In an outage nobody can change the catalog, so the edge's copy stays right. If the bucket goes on answering boxes
+ * while this edge's reads hang, the copy may be wrong.
+ */
+final class Staleness {
+    enum Level {
+        CURRENT,
+        /** The edge is unready, and cannot say that a hostname is unknown. */
+        CUT_OFF,
+        /** Another edge has seen a newer catalog, and balancers have had time to take this one out. It serves nothing. */
+        OUTDATED
+    }
+
+    /** Several times the longest back-off of a read, since the bucket may return for the boxes first. */
+    private static final Duration CUT_OFF_AFTER = Duration.ofSeconds(15);
+
+    private static final Duration OUTDATED_AFTER = Duration.ofSeconds(30);
+    /** Boxes beat more often than this. A longer gap in their answers was an outage, and the count starts again. */
+    private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
+
+    private final Context context;
+    private LocalTick boxesAnsweredSince = LocalTick.LONG_AGO;
+    private LocalTick boxesAnsweredAt = LocalTick.LONG_AGO;
+    private long newestCatalog = -1;
+    private volatile Level level = Level.CURRENT;
+
+    Staleness(Context context) {
+        this.context = context;
+    }
+
+    /** Any thread may ask. */
+    Level level() {
+        return level;
+    }
+
+    void heard(ToEdge.Word word) {
+        if (word.bucketAgeMillis() != null) {
+            LocalTick answered = context.now().minus(Duration.ofMillis(word.bucketAgeMillis()));
+            if (boxesAnsweredAt.plus(LONGEST_GAP).isBefore(answered)) {
+                boxesAnsweredSince = answered;
+            }
+            boxesAnsweredAt = boxesAnsweredAt.orLater(answered);
+        }
+        if (word.catalog() != null) {
+            newestCatalog = Math.max(newestCatalog, word.catalog());
+        }
+    }
+
+    /** @param unanswered for how long a read of the roster or the catalog has been under way */
+    void review(Duration unanswered, long catalog) {
+        Level before = level;
+        if (unanswered.compareTo(CUT_OFF_AFTER) < 0) {
+            level = Level.CURRENT;
+            newestCatalog = -1; // The boxes repeat it in every word, and a recovery may lower it.
+        } else {
+            Duration missed = boxesAnsweredAt.since(
+                    boxesAnsweredSince.orLater(context.now().minus(unanswered)));
+            if (missed.compareTo(OUTDATED_AFTER) >= 0 && newestCatalog > catalog) {
+                level = Level.OUTDATED;
+            } else if (missed.compareTo(CUT_OFF_AFTER) >= 0 && level == Level.CURRENT) {
+                level = Level.CUT_OFF;
+            }
+        }
+        if (level != before) {
+            context.report(Event.STATE_CHANGED, describe(level));
+        }
+    }
+
+    static String describe(Level level) {
+        return switch (level) {
+            case CURRENT -> "this edge reaches the bucket again";
+            case CUT_OFF -> "this edge cannot read the bucket, though boxes can";
+            case OUTDATED -> "this edge cannot read the bucket, and refuses all requests: its catalog is out of date";
+        };
+    }
+}

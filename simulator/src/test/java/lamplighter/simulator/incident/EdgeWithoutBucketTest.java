@@ -1,0 +1,75 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An edge that alone has lost the bucket must not pass off its old catalog as the truth. */
+class EdgeWithoutBucketTest extends Incident {
+    private static final String REMOVED = SimulatedFleet.hostname(1);
+    private static final String ADDED = "added.example";
+    private static final Answer STALE = new Answer.Refused(Refusal.STALE_CATALOG);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itTurnsUnreadyThenStopsGivingStaleAnswersAndLaterRecovers(boolean rejected) {
+        open(3, 2, 2, Settings.DEFAULT);
+        if (rejected) {
+            edge().uplink().reject(seconds(60));
+        } else {
+            edge().uplink().cut(seconds(60));
+        }
+        complete(fleet.operator().remove(List.of(REMOVED)));
+        complete(fleet.operator().add(List.of(new Assignment(ADDED, null)), false));
+
+        runFor(20);
+        assertThat(edge().isReady()).isFalse();
+        assertThat(fleet.edges().getLast().isReady()).isTrue();
+        assertThat(ask(ADDED)).isEqualTo(STALE);
+        assertThat(get()).as("while the balancer takes it out").isInstanceOf(Answer.Served.class);
+
+        runFor(20);
+        assertThat(ask(REMOVED)).isEqualTo(STALE);
+
+        runFor(25);
+        assertThat(edge().isReady()).isTrue();
+        assertThat(ask(ADDED)).isInstanceOf(Answer.Served.class);
+        assertThat(ask(REMOVED)).isEqualTo(new Answer.Refused(Refusal.UNKNOWN_HOSTNAME));
+    }
+
+    @Test
+    void itGoesOnServingWhileNoEdgeKnowsOfANewerCatalog() {
+        open(3, 2);
+        edge().uplink().cut(FOR_GOOD);
+        runFor(120);
+
+        assertThat(edge().isReady()).isFalse();
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 14, 90})
+    void anOutageOfTheWholeBucketLeavesEveryEdgeReady(int length) {
+        open(20, 3);
+        fleet.store().goAway(seconds(length), true);
+
+        assertThat(fleet.runUntil(() -> !fleet.edges().stream().allMatch(EdgeMachine::isReady), seconds(length + 40)))
+                .isFalse();
+    }
+
+    private Answer ask(String hostname) {
+        var answer = new CompletableFuture<Answer>();
+        edge().request(hostname, false, answer::complete);
+        return await(answer);
+    }
+}
