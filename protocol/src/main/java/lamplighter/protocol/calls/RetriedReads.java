@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets, lists and deletes that are retried until the bucket answers, so the reply is never a {@link Failure}. A caller
- * that will not wait for ever cancels, and finds the cause in {@link Climate#lastFailure}.
+ * that will not wait for ever cancels, and finds the cause in {@link lamplighter.protocol.bucket.BucketHealth#lastFailure}.
  */
 public final class RetriedReads {
     private RetriedReads() {}
 
     public static Scheduler.Timer get(Context context, String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        return HedgedRetry.first(context, attempt -> context.bucket().get(key, known, attempt), reply);
+        return HedgedRetry.first(context, attempt -> CheckedGet.send(context.bucket(), key, known, attempt), reply);
     }
 
     /**
@@ -27,7 +27,8 @@ public final class RetriedReads {
      */
     public static Scheduler.Timer insisting(
             Context context, String key, @Nullable ETag known, Duration gap, Consumer<GetResult> reply) {
-        return HedgedRetry.first(context, gap, attempt -> context.bucket().get(key, known, attempt), reply);
+        return HedgedRetry.first(
+                context, gap, attempt -> CheckedGet.send(context.bucket(), key, known, attempt), reply);
     }
 
     /** The object, or null if there is none. */

@@ -59,7 +59,7 @@ final class Sealer {
             }
             BeatAge silence = observed.silence;
             if (member != null && observed.isRead() && observed.beat() == null) {
-                sealUnreadable(observed, member);
+                barUnreadable(observed, member);
             } else if (silence != null && !Beat.signalsSeal(observed.signal) && !observed.box.equals(self)) {
                 next = next.orEarlier(judge(observed, silence, timings, deference));
             }
@@ -128,20 +128,23 @@ final class Sealer {
                         "sealed incarnation %s of %s: %s".formatted(beat.incarnation(), observed.box, sealed.cause())));
     }
 
-    /** A member's beat is missing or corrupt, so nothing says which lease it stated. The longest is waited out. */
-    private void sealUnreadable(ObservedBeat observed, Member member) {
+    /**
+     * A member's beat is missing or corrupt. Absence cannot be watched: where {@code If-Match} creates, the box may beat
+     * and lose that beat too between two looks. So an eviction with the longest lease takes its place, and is watched.
+     */
+    private void barUnreadable(ObservedBeat observed, Member member) {
         ObservedBeat.Read read = requireNonNull(observed.read);
         if (read.epoch() < member.admitted()) {
             watch.read(observed);
-        } else if (context.elapsed(read.at(), Timings.LONGEST_LEASE)) {
-            String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
-            Beat stand = Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted());
-            watch.rewrite(
-                    observed,
-                    stand.sealed(context.uniqueId(), cause, false),
-                    () -> context.report(
-                            Event.SEALED_UNREADABLE,
-                            "sealed incarnation %s of %s: %s".formatted(member.incarnation(), member.box(), cause)));
+            return;
         }
+        String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
+        Beat standIn = Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted());
+        watch.rewrite(
+                observed,
+                standIn.evicted(context.uniqueId(), cause),
+                () -> context.report(
+                        Event.BARRED_UNREADABLE,
+                        "barred incarnation %s of %s: %s".formatted(member.incarnation(), member.box(), cause)));
     }
 }

@@ -45,6 +45,9 @@ class EdgeDirectoryTest {
 
     @Test
     void strangersCostOneReadASecond() {
+        var published = new CompletableFuture<Boolean>();
+        EdgeRegistration.renew(bench.context("a"), new EdgeProfile("a", "p", "key-a"), published::complete);
+        bench.await(published);
         LocalTick end = box.now().plus(Duration.ofMinutes(1));
         while (box.now().isBefore(end)) {
             assertThat(check("stranger")).isFalse();

@@ -6,15 +6,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.ObjectTable;
+import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.StoredObject;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
@@ -118,15 +122,34 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
 
     @Override
     public void damaged(String key, @Nullable StoredObject after) {
-        damaged = true;
         rosterDamaged |= key.equals(RosterHead.KEY);
         byte[] body = after == null ? new byte[0] : after.body();
+        if (key.startsWith(Beat.PREFIX) && Beat.decode(body).isEmpty()) {
+            beatLost(key);
+        } else {
+            damaged = true;
+        }
         if (key.startsWith(Beat.PREFIX)) {
             beats.compute(key, (_, _) -> Beat.decode(body).orElse(null));
         } else if (key.startsWith(Binding.PREFIX)) {
             setBinding(slotOf(key), Binding.decode(slotOf(key), body).orElse(null));
         }
         readers.forEach(reader -> reader.damaged(key));
+    }
+
+    /**
+     * The fleet must mend a lost beat by itself. The exception is a seal that the roster has yet to record, on a store
+     * whose {@code If-Match} creates: the sealed box can then beat again.
+     */
+    private void beatLost(String key) {
+        Beat lost = beats.get(key);
+        Member member = roster.named(key.substring(Beat.PREFIX.length()));
+        IncarnationHistory listed = member == null ? null : life(member.incarnation());
+        Stream.of(listed, lost == null ? null : life(lost.incarnation()))
+                .filter(Objects::nonNull)
+                .forEach(life -> life.loseBeat(fleet.world().now()));
+        damaged |= listed != null && listed.isSealed() && fleet.spec().quirks().contains(StoreQuirk.IF_MATCH_CREATES);
+        readers.forEach(reader -> reader.beatLost(lost));
     }
 
     private void bindingWritten(Uplink writer, int slot, @Nullable Binding after) {

@@ -24,7 +24,8 @@ import lamplighter.simulator.fleet.SimulatedFleet;
  * <p>An agent that has just started can vouch for no time before that, so it has 45 s from reaching the bucket. A box
  * that was not following the roster before the death, has restarted since with no chance to read it, or has seen a
  * clock jump, cannot date the last beat and must watch
- * it for a whole lease. For that box, a lease above 8 s lengthens the 15 s by as much.
+ * it for a whole lease. For that box, a lease above 8 s lengthens the 15 s by as much. A beat that is lost
+ * counts as one that was stored at that moment, states the longest lease, and cannot be dated.
  */
 final class DeathKnownIn45 extends Checker {
     private static final Duration SWEEP = Duration.ofMillis(250);
@@ -71,12 +72,15 @@ final class DeathKnownIn45 extends Checker {
     }
 
     private boolean isKnownToAll(Admitted silent) {
-        long silence = now() - silent.life.lastBeatAt();
+        long silence = now() - silent.life.silentSince();
         if (silence < DEADLINE) {
             return false;
         }
 
-        long afterAWatch = Math.max(AFTER_RETURN, silent.life.lastBeat().lease().toNanos() + BEYOND_A_WATCH);
+        Duration lease = silent.life.isBeatLost()
+                ? Timings.LONGEST_LEASE
+                : silent.life.lastBeat().lease();
+        long afterAWatch = Math.max(AFTER_RETURN, lease.toNanos() + BEYOND_A_WATCH);
         if (now() - history.soundSince() < afterAWatch) {
             return false;
         }
@@ -129,6 +133,7 @@ final class DeathKnownIn45 extends Checker {
         Map.Entry<Long, Long> spell =
                 spellsInTouch.getOrDefault(box, new TreeMap<>()).floorEntry(since);
         return history.firstBeatOf(dead.agent()) < lastBeat - Timings.PULSE.toNanos()
+                && !dead.isBeatLost()
                 && !forgot(box, lastBeat)
                 && spell != null
                 && spell.getValue() >= lastBeat - SECOND

@@ -11,6 +11,9 @@ public interface History {
     /** With no {@code after}, the beat was deleted. */
     default void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {}
 
+    /** A beat was deleted or corrupted behind the protocol's back. */
+    default void beatLost(@Nullable Beat lost) {}
+
     default void bindingCreated(Binding created) {}
 
     default void bindingWritten(Uplink writer, Binding before, Binding after) {}

@@ -11,6 +11,7 @@ public final class IncarnationHistory {
     private Beat lastBeat;
     private long lastBeatAt;
     private long statedUntil;
+    private long lostAt = Long.MIN_VALUE;
     private boolean sealed;
     private boolean sealedByOthers;
 
@@ -36,6 +37,20 @@ public final class IncarnationHistory {
 
     public long lastBeatAt() {
         return lastBeatAt;
+    }
+
+    /** When its deadlines start: at its last beat, or when the object that showed what became of it was lost. */
+    long silentSince() {
+        return Math.max(lastBeatAt, lostAt);
+    }
+
+    /** Whether its last beat was deleted or corrupted, so that nothing tells its age or its lease. */
+    boolean isBeatLost() {
+        return lostAt >= lastBeatAt;
+    }
+
+    void loseBeat(long now) {
+        lostAt = now;
     }
 
     /** The least time for which its last beat must stand before a seal. */

@@ -11,8 +11,8 @@ import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whoever leaves the roster has stopped, and never returns (rule 8). It was sealed, unless its beat fell to a delete
- * that landed late, which leaves nothing to seal.
+ * Whoever leaves the roster has stopped, and never returns (rule 8). It was sealed, unless its beat was lost and
+ * another incarnation took the name, which leaves nothing to seal.
  */
 final class OnlySealedLeave extends Checker {
     private final Set<String> left = new HashSet<>();
@@ -29,6 +29,13 @@ final class OnlySealedLeave extends Checker {
     public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
         if (before != null && after == null) {
             beatless.add(before.incarnation());
+        }
+    }
+
+    @Override
+    public void beatLost(@Nullable Beat lost) {
+        if (lost != null) {
+            beatless.add(lost.incarnation());
         }
     }
 

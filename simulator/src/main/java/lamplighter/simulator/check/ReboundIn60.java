@@ -64,7 +64,7 @@ final class ReboundIn60 extends Checker {
         }
         for (int slot = 0; slot < Math.min(owners.length, history.roster().slots()); slot++) {
             IncarnationHistory owner = owners[slot];
-            if (changedAt[slot] <= overdue && (owner == null || owner.lastBeatAt() <= overdue)) {
+            if (changedAt[slot] <= overdue && (owner == null || owner.silentSince() <= overdue)) {
                 demandRebinding(slot, overdue);
                 return;
             }
@@ -77,7 +77,7 @@ final class ReboundIn60 extends Checker {
             if (Math.max(box.inTouchSince(), box.willingSince()) <= overdue
                     && !history.roster().drained().contains(box.name())
                     && lastDrained.getOrDefault(box.name(), 0L) <= overdue) {
-                long since = Math.max(changedAt[slot], owner == null ? 0 : owner.lastBeatAt());
+                long since = Math.max(changedAt[slot], owner == null ? 0 : owner.silentSince());
                 missed.accept(
                         broken("slot %d, last held by %s, has been an orphan for %s s, though %s could have taken it"
                                 .formatted(slot, owner, seconds(now() - since), box)));

@@ -1,14 +1,14 @@
 package lamplighter.simulator.fault;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoredObject;
@@ -21,7 +21,11 @@ public enum Damage implements Fault {
     /** A box sleeps through that and the recovery with its clock stopped, and the hostnames are then imported again. */
     EMPTY_DISK_WHILE_SUSPENDED,
     OBJECT_LOST,
-    OBJECT_CORRUPT;
+    OBJECT_CORRUPT,
+    /** One key is lost or corrupted again and again. */
+    OBJECT_HARMED_AGAIN,
+    /** The same for one box's beat, which needs no {@code recover}. The box may lose the bucket at those moments. */
+    BEAT_HARMED_AGAIN;
 
     private static final List<String> PREFIXES =
             List.of("apps/", "apps/", "beats/", "roster", "rosters/", "catalog/head", "catalog/pages/", "cluster");
@@ -41,12 +45,29 @@ public enum Damage implements Fault {
                 restore(schedule, Map.of());
                 schedule.later(sleep.plus(schedule.random.seconds(0, 10)), () -> importAgain(schedule.fleet));
             }
-            case OBJECT_LOST -> harmOne(schedule, table::lose);
-            case OBJECT_CORRUPT ->
-                harmOne(schedule, key -> {
-                    byte[] body = requireNonNull(table.peek(key)).body();
-                    table.corrupt(key, Arrays.copyOf(body, body.length / 2));
+            case OBJECT_LOST -> someKey(schedule).ifPresent(key -> harm(schedule, key, true));
+            case OBJECT_CORRUPT -> someKey(schedule).ifPresent(key -> harm(schedule, key, false));
+            case OBJECT_HARMED_AGAIN ->
+                someKey(schedule)
+                        .ifPresent(key -> repeat(schedule, () -> harm(schedule, key, schedule.random.chance(0.7))));
+            case BEAT_HARMED_AGAIN -> {
+                BoxMachine box = schedule.box();
+                repeat(schedule, () -> {
+                    harm(schedule, Beat.key(box.name()), schedule.random.chance(0.7));
+                    if (schedule.random.nextBoolean()) {
+                        box.uplink().cut(schedule.spell(1, 30));
+                    }
                 });
+            }
+        }
+    }
+
+    private static void repeat(FaultSchedule schedule, Runnable step) {
+        step.run();
+        Duration delay = Duration.ZERO;
+        for (int more = schedule.random.between(1, 4); more > 0; more--) {
+            delay = delay.plus(schedule.random.seconds(0.2, 40));
+            schedule.during(delay, step);
         }
     }
 
@@ -66,10 +87,24 @@ public enum Damage implements Fault {
                         false);
     }
 
-    private static void harmOne(FaultSchedule schedule, Consumer<String> harm) {
+    private static Optional<String> someKey(FaultSchedule schedule) {
         List<String> keys = schedule.fleet.store().table().keysUnder(schedule.random.oneOf(PREFIXES));
-        if (!keys.isEmpty()) {
-            harm.accept(schedule.named(schedule.random.oneOf(keys)));
+        return keys.isEmpty() ? Optional.empty() : Optional.of(schedule.random.oneOf(keys));
+    }
+
+    private static void harm(FaultSchedule schedule, String key, boolean lose) {
+        ObjectTable table = schedule.fleet.store().table();
+        StoredObject stored = table.peek(key);
+        if (stored == null) {
+            return;
+        }
+        schedule.note(() -> (lose ? "loses " : "corrupts ") + key);
+        if (lose) {
+            table.lose(key);
+        } else {
+            table.corrupt(key, Arrays.copyOf(stored.body(), stored.body().length / 2));
+        }
+        if (schedule.history.isDamaged()) {
             recoverLater(schedule);
         }
     }

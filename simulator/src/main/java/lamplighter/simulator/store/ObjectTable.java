@@ -187,7 +187,7 @@ public final class ObjectTable {
         return wholeSecond(frontEndMillis() + (shows(StoreQuirk.STAMPS_ROUND_UP) ? 999 : 0));
     }
 
-    private StoreTime date() {
+    StoreTime date() {
         return wholeSecond(frontEndMillis());
     }
 

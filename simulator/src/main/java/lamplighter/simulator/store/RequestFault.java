@@ -14,6 +14,8 @@ public enum RequestFault {
     REPLY_LOST(5e-4),
     /** A 409 for a put, without effect. */
     CONFLICT(0),
+    /** A 404 for a get, or for a put with If-Match, though the object is there. */
+    FALSE_404(0),
     /** Fails at once for the caller, and is carried out up to four minutes later. */
     LANDS_LATE(0);
 

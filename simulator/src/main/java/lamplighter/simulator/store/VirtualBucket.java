@@ -48,13 +48,16 @@ final class VirtualBucket implements Bucket {
 
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        new Exchange<>(Call.GET, "get " + key, () -> store.table().get(key, known), reply, reply::accept).send();
+        new Exchange<>(Call.GET, "get " + key, () -> store.table().get(key, known), reply, reply::accept)
+                .falselyAnswering(() -> new GetResult.Missing(store.table().date()))
+                .send();
     }
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
         world.counters().add(Load.BYTES_WRITTEN, write.body().length);
         new Exchange<>(Call.PUT, "put " + write.key(), () -> store.table().put(uplink, write), reply, reply::accept)
+                .falselyAnswering(write.replaces() == null ? null : PutResult.Refused::new)
                 .send();
     }
 
@@ -73,7 +76,8 @@ final class VirtualBucket implements Bucket {
     private final class Exchange<R> {
         private final Call call;
         private final String point;
-        private final Supplier<R> decision;
+        private Supplier<R> decision;
+        private @Nullable Supplier<R> notFound;
         private final Consumer<R> reply;
         private final Consumer<Failure> failure;
         private long deadline;
@@ -86,6 +90,12 @@ final class VirtualBucket implements Bucket {
             this.decision = decision;
             this.reply = reply;
             this.failure = failure;
+        }
+
+        /** Gives the answer that stands for a 404. */
+        Exchange<R> falselyAnswering(@Nullable Supplier<R> answer) {
+            notFound = answer;
+            return this;
         }
 
         void send() {
@@ -143,6 +153,10 @@ final class VirtualBucket implements Bucket {
                 case ERROR_BEFORE -> fail(latency, INTERNAL_ERROR);
                 case CONFLICT -> fail(latency, CONFLICT);
                 case REQUEST_LOST -> timeOut();
+                case FALSE_404 -> {
+                    decision = notFound == null ? decision : notFound;
+                    decideWithin(latency);
+                }
                 case ERROR_AFTER -> {
                     fail(latency, INTERNAL_ERROR);
                     decideWithin(latency);

@@ -88,7 +88,7 @@ class AutoscalingTest extends Incident {
         box.uplink().cut(seconds(40)); // Or its next beat would create the key again.
         runFor(60);
 
-        assertThat(count(Event.SEALED_UNREADABLE)).isEqualTo(1);
+        assertThat(count(Event.BARRED_UNREADABLE)).isEqualTo(1);
         assertThat(isMember(life)).isFalse();
         assertThat(isMember(lifeOf(box))).isTrue();
         everythingIsServed();

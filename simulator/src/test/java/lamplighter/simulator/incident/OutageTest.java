@@ -138,7 +138,7 @@ class OutageTest extends Incident {
     @Test
     void aJoinerThatDiedBeforeAnOutageIsNotAdmittedAfterIt() {
         open(4, 0);
-        wardens().forEach(warden -> warden.uplink().cut(seconds(3)));
+        fleet.boxes().forEach(box -> box.uplink().cut(seconds(3))); // So that nobody admits it before the outage.
         long epoch = history.roster().epoch();
         BoxMachine joiner = fleet.addBox("dc", 1);
         runFor(1);

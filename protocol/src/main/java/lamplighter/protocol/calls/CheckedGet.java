@@ -1,0 +1,44 @@
+package lamplighter.protocol.calls;
+
+import java.util.function.Consumer;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to read an object, in which a 404 is believed only if a listing lacks the key too. S3 can answer 404 for an
+ * object that it has, and an object that is gone stops serving (rule 3). A 404 that the listing belies is a failed call.
+ */
+final class CheckedGet {
+    private CheckedGet() {}
+
+    static void send(Bucket bucket, String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        bucket.get(key, known, result -> {
+            if (result instanceof GetResult.Missing) {
+                confirm(bucket, key, null, reply);
+            } else {
+                reply.accept(result);
+            }
+        });
+    }
+
+    private static void confirm(Bucket bucket, String key, @Nullable String from, Consumer<GetResult> reply) {
+        bucket.list(key, from, result -> {
+            switch (result) {
+                case Failure failure -> reply.accept(failure);
+                case ListResult.Page page -> {
+                    if (page.entries().stream().anyMatch(entry -> entry.key().equals(key))) {
+                        reply.accept(new Failure(Failure.Kind.UNAVAILABLE, "404 for " + key + ", which is listed"));
+                    } else if (page.continuation() == null) {
+                        reply.accept(new GetResult.Missing(page.now()));
+                    } else {
+                        confirm(bucket, key, page.continuation(), reply);
+                    }
+                }
+            }
+        });
+    }
+}
