@@ -14,8 +14,12 @@ public final class Signals {
 
     private Signals() {}
 
-    /** Completes at the first of the two signals. From the first call on, neither ends the process by itself. */
+    /**
+     * Completes at the first of the two signals. From the first call on, neither ends the process by itself, and SIGHUP
+     * does nothing: it comes from log rotation or a closed terminal.
+     */
     public static CompletableFuture<Void> stopRequested() {
+        handle("HUP", () -> {});
         handle("TERM", () -> STOP.complete(null));
         handle("INT", () -> STOP.complete(null));
         return STOP.copy();
