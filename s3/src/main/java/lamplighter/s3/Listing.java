@@ -10,55 +10,61 @@ import lamplighter.protocol.bucket.ListResult.Entry;
 import lamplighter.protocol.bucket.ListResult.Page;
 import lamplighter.protocol.time.StoreTime;
 import lamplighter.s3.Reply.Malformed;
-import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
 /** Reads one page of ListObjectsV2. A page that is cut short or lacks a field is refused whole, never read in part. */
 final class Listing {
+    private final String xml;
     /** Beats are written within seconds of each other, so a page has few distinct stamps. */
     private final Map<String, StoreTime> stamps = new HashMap<>();
 
-    private Listing() {}
+    private Listing(String xml) {
+        this.xml = xml;
+    }
 
     /** Keys come back without the cluster's prefix. */
-    static Page parse(byte[] body, String clusterPrefix, StoreTime now) {
-        XmlElement xml = Xml.parse(body);
-        if (!xml.elementName().equals("ListBucketResult")) {
-            throw new Malformed("it is not a listing");
+    static Page parse(String xml, String clusterPrefix, StoreTime now) {
+        if (xml.lastIndexOf("</ListBucketResult>") < 0) {
+            throw new Malformed("it is not a whole listing");
         }
         try {
-            return new Listing().page(xml, clusterPrefix, now);
+            return new Listing(xml).page(clusterPrefix, now);
         } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
             throw new Malformed("its listing has a bad size or time: " + e.getMessage());
         }
     }
 
-    private Page page(XmlElement xml, String clusterPrefix, StoreTime now) {
+    private Page page(String clusterPrefix, StoreTime now) {
         List<Entry> entries = new ArrayList<>();
-        for (XmlElement entry : xml.getElementsByName("Contents")) {
-            String key = field(entry, "Key");
+        int to = 0;
+        for (int from = xml.indexOf("<Contents>"); from >= 0; from = xml.indexOf("<Contents>", to)) {
+            to = xml.indexOf("</Contents>", from);
+            if (to < 0) {
+                throw new Malformed("an entry of its listing has no end");
+            }
+            String key = field("<Key>", from, to);
             if (!key.startsWith(clusterPrefix)) {
                 throw new Malformed("it lists " + key + ", which is outside " + clusterPrefix);
             }
             entries.add(new Entry(
                     key.substring(clusterPrefix.length()),
-                    Reply.parseTag(field(entry, "ETag")),
+                    Reply.parseTag(field("<ETag>", from, to)),
                     stamps.computeIfAbsent(
-                            field(entry, "LastModified"),
+                            field("<LastModified>", from, to),
                             text -> new StoreTime(Instant.parse(text).toEpochMilli())),
-                    Long.parseLong(field(entry, "Size"))));
+                    Long.parseLong(field("<Size>", from, to))));
         }
         String count = Xml.text(xml, "KeyCount");
-        if (!count.isEmpty() && Integer.parseInt(count) > entries.size()) {
+        if (count != null && Integer.parseInt(count) > entries.size()) {
             throw new Malformed("its listing counts " + count + " keys and holds " + entries.size());
         }
-        boolean more = field(xml, "IsTruncated").equals("true");
-        return new Page(entries, more ? field(xml, "NextContinuationToken") : null, now);
+        boolean more = field("<IsTruncated>", 0, xml.length()).equals("true");
+        return new Page(entries, more ? field("<NextContinuationToken>", 0, xml.length()) : null, now);
     }
 
-    private static String field(XmlElement parent, String name) {
-        String text = Xml.text(parent, name);
-        if (text.isEmpty()) {
-            throw new Malformed("its listing lacks <" + name + ">");
+    private String field(String openingTag, int from, int to) {
+        String text = Xml.text(xml, openingTag, from, to);
+        if (text == null || text.isEmpty()) {
+            throw new Malformed("its listing lacks " + openingTag);
         }
         return text;
     }

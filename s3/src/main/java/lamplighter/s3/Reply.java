@@ -1,8 +1,11 @@
 package lamplighter.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Objects;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.bucket.Failure.Kind;
@@ -42,6 +45,10 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
         return time(HttpHeaderNames.LAST_MODIFIED);
     }
 
+    String text() {
+        return new String(body, UTF_8);
+    }
+
     /** S3's name for the error, or empty. */
     String code() {
         return errorField("Code");
@@ -49,11 +56,7 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
 
     /** Empty if the body is not S3's, like the page of a proxy. */
     private String errorField(String name) {
-        try {
-            return Xml.text(Xml.parse(body), name);
-        } catch (Malformed _) {
-            return "";
-        }
+        return Objects.requireNonNullElse(Xml.text(text(), name), "");
     }
 
     /** Whether another of the store's servers might have done better. A throttle is the whole bucket's. */

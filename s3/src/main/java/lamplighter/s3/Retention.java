@@ -1,7 +1,10 @@
 package lamplighter.s3;
 
+import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.function.Predicate;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
 /**
@@ -19,16 +22,16 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
 
     static Retention parse(byte[] versioning, byte[] lifecycle, String clusterPrefix) {
         // Our objects have no tags, so a rule that selects by tag never applies to them.
-        List<XmlElement> rules = Xml.parse(lifecycle).getElementsByName("Rule").stream()
-                .filter(rule -> Xml.text(rule, "Status").equals("Enabled") && !selectsBy(rule, "Tag"::equals))
+        List<XmlElement> rules = document(lifecycle).getElementsByName("Rule").stream()
+                .filter(rule -> text(rule, "Status").equals("Enabled") && !selectsBy(rule, "Tag"::equals))
                 .toList();
         boolean expiresVersions = rules.stream()
                 .anyMatch(rule -> clusterPrefix.startsWith(prefix(rule))
                         && !selectsBy(rule, name -> name.startsWith("ObjectSize"))
-                        && !Xml.text(rule, "NoncurrentVersionExpiration", "NoncurrentDays")
+                        && !text(rule, "NoncurrentVersionExpiration", "NoncurrentDays")
                                 .isEmpty());
         return new Retention(
-                Xml.text(Xml.parse(versioning), "Status").equals("Enabled") && !expiresVersions,
+                text(document(versioning), "Status").equals("Enabled") && !expiresVersions,
                 rules.stream()
                         .filter(Retention::removesCurrentObjects)
                         .map(Retention::prefix)
@@ -39,18 +42,36 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
                         .toList());
     }
 
+    private static XmlElement document(byte[] body) {
+        try {
+            return XmlDomParser.parse(new ByteArrayInputStream(body));
+        } catch (SdkException _) {
+            throw new Reply.Malformed("its body is not whole XML");
+        }
+    }
+
+    /** The text of the first element on that path, or empty if there is none. */
+    private static String text(XmlElement element, String... path) {
+        for (String name : path) {
+            var children = element.getElementsByName(name);
+            if (children.isEmpty()) {
+                return "";
+            }
+            element = children.getFirst();
+        }
+        return element.textContent();
+    }
+
     private static boolean removesCurrentObjects(XmlElement rule) {
-        return !Xml.text(rule, "Expiration", "Days").isEmpty()
-                || !Xml.text(rule, "Expiration", "Date").isEmpty()
+        return !text(rule, "Expiration", "Days").isEmpty()
+                || !text(rule, "Expiration", "Date").isEmpty()
                 || rule.getElementsByName("Transition").stream()
-                        .anyMatch(transition -> ARCHIVES.contains(Xml.text(transition, "StorageClass")));
+                        .anyMatch(transition -> ARCHIVES.contains(text(transition, "StorageClass")));
     }
 
     /** A rule gives it in one of three places. */
     private static String prefix(XmlElement rule) {
-        return Xml.text(rule, "Prefix")
-                + Xml.text(rule, "Filter", "Prefix")
-                + Xml.text(rule, "Filter", "And", "Prefix");
+        return text(rule, "Prefix") + text(rule, "Filter", "Prefix") + text(rule, "Filter", "And", "Prefix");
     }
 
     private static boolean selectsBy(XmlElement element, Predicate<String> name) {

@@ -82,7 +82,7 @@ public final class S3Bucket implements Bucket {
         }
         call(new Request(GET, "", query, Map.of()), reply, failure -> failure, got -> {
             if (got.status() == 200) {
-                return Listing.parse(got.body(), prefix, got.now());
+                return Listing.parse(got.text(), prefix, got.now());
             }
             return got.saysMissing() ? new ListResult.Page(List.of(), null, got.now()) : got.failure();
         });

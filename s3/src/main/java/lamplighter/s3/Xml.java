@@ -1,31 +1,66 @@
 package lamplighter.s3;
 
-import java.io.ByteArrayInputStream;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
-import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
+import org.jspecify.annotations.Nullable;
 
-/** S3's documents, read by the SDK's parser, which expands no entity that a document defines. */
+/**
+ * Finds text in S3's flat documents by scanning. A warden reads thousands of entries several times a second, in a small
+ * heap, and this needs no parser's buffers and can expand no entity that a document defines. The SDK's parser takes
+ * twelve times the CPU and memory (journal/s3-client.md).
+ */
 final class Xml {
     private Xml() {}
 
-    static XmlElement parse(byte[] document) {
-        try {
-            return XmlDomParser.parse(new ByteArrayInputStream(document));
-        } catch (SdkException _) {
-            throw new Reply.Malformed("its body is not whole XML");
-        }
+    /** The text of the first element of that name, or null. */
+    static @Nullable String text(String xml, String name) {
+        return text(xml, "<" + name + ">", 0, xml.length());
     }
 
-    /** The text of the first element on that path, or empty if there is none. */
-    static String text(XmlElement element, String... path) {
-        for (String name : path) {
-            var children = element.getElementsByName(name);
-            if (children.isEmpty()) {
-                return "";
-            }
-            element = children.getFirst();
+    /** The text that follows an opening tag within a range, or null. */
+    static @Nullable String text(String xml, String openingTag, int from, int to) {
+        int tag = xml.indexOf(openingTag, from, to);
+        if (tag < 0) {
+            return null;
         }
-        return element.textContent();
+        int start = tag + openingTag.length();
+        int end = xml.indexOf('<', start, to);
+        return end < 0 ? null : unescape(xml.substring(start, end));
+    }
+
+    private static String unescape(String text) {
+        int ampersand = text.indexOf('&');
+        if (ampersand < 0) {
+            return text;
+        }
+        var plain = new StringBuilder(text.length());
+        int done = 0;
+        for (; ampersand >= 0; ampersand = text.indexOf('&', done)) {
+            int semicolon = text.indexOf(';', ampersand);
+            int character = semicolon < 0 ? -1 : entity(text.substring(ampersand + 1, semicolon));
+            plain.append(text, done, ampersand).appendCodePoint(character < 0 ? '&' : character);
+            done = (character < 0 ? ampersand : semicolon) + 1;
+        }
+        return plain.append(text, done, text.length()).toString();
+    }
+
+    /** The character, or -1 if there is no such entity. */
+    private static int entity(String name) {
+        return switch (name) {
+            case "quot" -> '"';
+            case "amp" -> '&';
+            case "apos" -> '\'';
+            case "lt" -> '<';
+            case "gt" -> '>';
+            default -> name.startsWith("#") ? numbered(name) : -1;
+        };
+    }
+
+    private static int numbered(String name) {
+        try {
+            int hex = name.startsWith("#x") ? 1 : 0;
+            int character = Integer.parseInt(name, 1 + hex, name.length(), hex == 1 ? 16 : 10);
+            return Character.isValidCodePoint(character) ? character : -1;
+        } catch (NumberFormatException _) {
+            return -1;
+        }
     }
 }

@@ -1,17 +1,14 @@
 package lamplighter.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.ListResult.Entry;
-import lamplighter.protocol.bucket.ListResult.Page;
 import lamplighter.protocol.time.StoreTime;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.StringLength;
 
@@ -28,14 +25,9 @@ class ListingTest {
         return xml + "<IsTruncated>false</IsTruncated></ListBucketResult>";
     }
 
-    private static Page parse(String xml) {
-        return Listing.parse(xml.getBytes(UTF_8), "p/", NOW);
-    }
-
     @Property(tries = 200)
-    void everyKeyComesBackAsItWasWritten(
-            @ForAll List<@StringLength(max = 20) @CharRange(from = ' ', to = '\u2fff') String> keys) {
-        assertThat(parse(listing(keys)).entries())
+    void everyKeyComesBackAsItWasWritten(@ForAll List<@StringLength(max = 20) String> keys) {
+        assertThat(Listing.parse(listing(keys), "p/", NOW).entries())
                 .isEqualTo(keys.stream()
                         .map(key -> new Entry(key, new ETag("t"), new StoreTime(1500), 7))
                         .toList());
@@ -44,7 +36,8 @@ class ListingTest {
     @Property
     void aListingCutShortIsRefused(@ForAll @IntRange(min = 1, max = 400) int lost) {
         String xml = listing(List.of("a", "b"));
-        assertThatThrownBy(() -> parse(xml.substring(0, xml.length() - lost))).isInstanceOf(Reply.Malformed.class);
+        assertThatThrownBy(() -> Listing.parse(xml.substring(0, xml.length() - lost), "p/", NOW))
+                .isInstanceOf(Reply.Malformed.class);
     }
 
     @Property
@@ -53,9 +46,9 @@ class ListingTest {
         String xml = whole.insert(Math.min(whole.indexOf("<Contents>") + at, whole.length()), noise)
                 .toString();
         try {
-            assertThat(parse(xml).entries()).hasSize(2);
+            assertThat(Listing.parse(xml, "p/", NOW).entries()).hasSize(2);
         } catch (Reply.Malformed e) {
-            assertThat(e).hasMessageMatching("(?s).*(list|XML).*");
+            assertThat(e).hasMessageContaining("list");
         }
     }
 }
