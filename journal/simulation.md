@@ -73,8 +73,6 @@ It now skips the steps that only served a read.
 - Serial deaths add up. With a 20 s lease, three heirs in a row that die or stall can pass 60 s. So can wardens the 45 s: at 600 boxes, all but a few dozen died in a deploy, the volunteer was cut off 15 s into its watch, and the
   last box learnt of the seals a poll too late. The checkers still fail such seeds.
 - After data loss, `recover` has only the store's clock. If that has stepped back since the last recovery, the floor is too low.
-- A box that shortens its lease, or names a witness, cannot take back the longer word that it gave a cut-off edge. The edge may
-  forward to it after its seal, and its gate refuses.
 
 ## Runs
 

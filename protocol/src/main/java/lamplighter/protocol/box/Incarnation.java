@@ -214,8 +214,8 @@ final class Incarnation {
             holdings = new Holdings(context, agentsThread, self, follower, known, apps, new ForHoldings());
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
             reachability.admitted();
-            updateLease();
-            beatWriter.beatSoon();
+            beatWriter
+                    .beatSoon(); // The lease begins with that beat, so that nothing is promised on a joiner's long one.
         }
         known = roster;
         if (holdings != null) {
@@ -244,7 +244,9 @@ final class Incarnation {
 
     private void updateLease() {
         if (self != null) {
-            lease.update(beatWriter.allowsUntil());
+            LocalTick allowed = beatWriter.allowsUntil();
+            LocalTick horizon = vouching.horizon();
+            lease.update(horizon == null ? allowed : allowed.orEarlier(horizon));
         }
     }
 
@@ -264,7 +266,7 @@ final class Incarnation {
                     sequence,
                     profile,
                     condition.state(agent.isDraining(), complaint(), edgeSessions.isDeserted()),
-                    stated.toMillis(),
+                    lease.covering(stated).toMillis(),
                     self == null ? 0 : self.admitted(),
                     vacancy.follows(),
                     self == null ? vacancy.cause() : null,
@@ -409,6 +411,11 @@ final class Incarnation {
         @Override
         public Set<Beat.Witnessed> binding() {
             return beatWriter.witnesses();
+        }
+
+        @Override
+        public LocalTick promised() {
+            return lease.promised();
         }
 
         @Override

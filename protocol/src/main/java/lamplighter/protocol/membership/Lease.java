@@ -2,8 +2,10 @@ package lamplighter.protocol.membership;
 
 import java.time.Duration;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
 
 /**
  * Whether the box may serve at this instant (rule 7).
@@ -15,6 +17,10 @@ import lamplighter.protocol.time.Scheduler;
  * A lapse is not a death, but a beat that lands after one proves less than it seems: some stores let a conditional
  * write create a missing key, so a box that slept through its seal and the collection of its beat could beat again.
  * Beats are collected only after the roster has dropped them, hence the read.
+ *
+ * <p>A deadline that was given out is never brought forward. The guard and the edges act on it, and news of an earlier
+ * one could reach them after the beat that made it true had reached the bucket. So no beat may state terms that end
+ * before {@link #promised}, and a lease shortens only as fast as time passes.
  */
 public final class Lease {
     /** Serving ends this long before the lease does, which is the time that the guard has to freeze the apps. */
@@ -54,13 +60,24 @@ public final class Lease {
         return until;
     }
 
+    /** When the guard will have frozen the apps, if it hears no more. */
+    public LocalTick promised() {
+        return until.plus(STOP_MARGIN);
+    }
+
+    /** The lease for a beat to state now: the one wanted, or as much more as keeps the promise. */
+    public Duration covering(Duration wanted) {
+        long surelyPerMilli = Timings.surely(Duration.ofMillis(1)).toNanos();
+        long millis = Math.ceilDiv(promised().leftAt(context.now()).toNanos(), surelyPerMilli);
+        return Spans.max(wanted, Spans.min(Timings.LONGEST_LEASE, Duration.ofMillis(millis)));
+    }
+
     /** Takes what the beats now allow. */
     public void update(LocalTick beatsAllow) {
         allowed = beatsAllow.minus(STOP_MARGIN);
         lapseIfOver();
-        if (running && !allowed.equals(until)) {
+        if (running && until.isBefore(allowed)) {
             runUntilAllowed();
-            lapseIfOver();
         } else if (!running) {
             confirm();
         }

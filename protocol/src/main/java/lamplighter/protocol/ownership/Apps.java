@@ -11,7 +11,7 @@ import lamplighter.protocol.time.LocalTick;
  */
 public interface Apps {
     /**
-     * The incarnation may serve until then; it can be earlier than last time. The apps must be frozen by
+     * The incarnation may serve until then, which is never earlier than last time. The apps must be frozen by
      * {@code until + Lease.STOP_MARGIN} even if the agent is not running, so the guard needs to know.
      */
     void leaseExtended(String incarnation, LocalTick until);

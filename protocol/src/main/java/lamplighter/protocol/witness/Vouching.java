@@ -32,6 +32,10 @@ public final class Vouching {
         /** The terms that beats have named, and that still bind. */
         Set<Beat.Witnessed> binding();
 
+        /** The latest deadline that the box has given out. No beat may name a term that ends sooner. */
+        LocalTick promised();
+
+        /** {@link #vouchedUntil} or {@link #horizon} has moved. */
         void vouched();
 
         /** {@link #named} has changed, and a beat should say so at once. */
@@ -62,6 +66,7 @@ public final class Vouching {
     private long counter;
     private boolean wanted;
     private boolean ticking;
+    private LocalTick challenged = LocalTick.LONG_AGO;
 
     public Vouching(Context context, String pool, Host host) {
         this.context = context;
@@ -78,6 +83,20 @@ public final class Vouching {
 
     /** The term for the next beat to name. */
     public Beat.@Nullable Witnessed named() {
+        Beat.Witnessed term = answering();
+        return term == null || vouchedUntil(term).isBefore(host.promised()) ? null : term;
+    }
+
+    /** How far ahead the box may promise to serve and still name a witness soon; null if it wants none. */
+    public @Nullable LocalTick horizon() {
+        Beat.Witnessed term = answering();
+        if (!wanted) {
+            return null;
+        }
+        return term == null ? challenged.plus(Timings.surely(Witness.SHORT_LEASE)) : vouchedUntil(term);
+    }
+
+    private Beat.@Nullable Witnessed answering() {
         return current == null || context.elapsed(current.answered, Withdrawals.NOTICED_WITHIN) ? null : current.id;
     }
 
@@ -92,10 +111,10 @@ public final class Vouching {
         Term term = terms.get(vouch.term());
         LocalTick asked = term == null || !term.id.edge().equals(edge) ? null : term.challenges.get(vouch.serial());
         if (term != null && asked != null) {
-            boolean first = term.answered.equals(LocalTick.LONG_AGO);
+            boolean unnamed = named() == null;
             term.answered = term.answered.orLater(asked);
             host.vouched();
-            if (first && term.equals(current)) {
+            if (unnamed && named() != null) {
                 host.renamed();
             }
         }
@@ -125,6 +144,8 @@ public final class Vouching {
             }
             host.send(term.id.edge(), new ToEdge.Challenge(term.id.term(), counter));
         }
+        challenged = context.now();
+        host.vouched();
         ticking = wanted || !terms.isEmpty();
         if (ticking) {
             context.after(PERIOD, this::tick);

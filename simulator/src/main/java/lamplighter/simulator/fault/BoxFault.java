@@ -24,6 +24,8 @@ public enum BoxFault implements Fault {
     /** SIGSTOP for the agent, while its apps and guard run on. */
     PAUSE_AGENT,
     PAUSE_IN_MID_TASK,
+    /** The guard hears nothing from the agent, which then may stop for as long. */
+    LATE_GUARD,
     /** A pause in which the machine's clock stands still. */
     SUSPEND,
     /** Every machine's clock takes a new rate, often at the limit. */
@@ -76,6 +78,14 @@ public enum BoxFault implements Fault {
             case PAUSE_AGENT -> schedule.box().process().pause(schedule.spell(0.5, 90));
             case PAUSE_IN_MID_TASK ->
                 schedule.trap(schedule.box(), box -> box.process().pause(schedule.spell(0.5, 90)));
+            case LATE_GUARD -> {
+                BoxMachine box = schedule.box();
+                Duration spell = schedule.spell(0.5, 60);
+                box.agent().apps().delayGuard(spell);
+                if (random.nextBoolean()) {
+                    schedule.later(random.seconds(0.1, 8), () -> box.process().pause(spell));
+                }
+            }
             case SUSPEND -> schedule.box().suspend(schedule.spell(0.5, 90));
             case DRIFT -> {
                 schedule.fleet.boxes().forEach(box -> drift(schedule, box));

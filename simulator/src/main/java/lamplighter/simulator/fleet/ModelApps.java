@@ -40,6 +40,8 @@ public final class ModelApps implements Apps {
     private @Nullable String incarnation;
     private LocalTick frozenFrom = LocalTick.LONG_AGO;
     private boolean frozen;
+    private final List<Runnable> unheard = new ArrayList<>();
+    private long guardHearsFrom;
 
     ModelApps(Agent agent, BoxMachine machine) {
         this.agent = agent;
@@ -58,6 +60,12 @@ public final class ModelApps implements Apps {
         return incarnation;
     }
 
+    /** For this long the guard hears nothing of the lease, as when the thread that writes to it does not run. */
+    public void delayGuard(Duration spell) {
+        guardHearsFrom = timeline.now() + spell.toNanos();
+        timeline.after(spell, this::guardCatchesUp);
+    }
+
     /** The tenures under which some app is executing at this instant. */
     public List<Tenure> running() {
         return mayRun() ? List.copyOf(awake.keySet()) : List.of();
@@ -66,19 +74,26 @@ public final class ModelApps implements Apps {
     @Override
     public void leaseExtended(String newIncarnation, LocalTick until) {
         if (agent.process().reach("guard")) {
+            if (!newIncarnation.equals(incarnation)) {
+                guardCatchesUp(); // The guard has confirmed that the last one's apps are gone.
+            }
             incarnation = newIncarnation;
-            frozenFrom = until.plus(Lease.STOP_MARGIN);
+            tellGuard(() -> frozenFrom = until.plus(Lease.STOP_MARGIN));
         }
     }
 
     @Override
     public void freeze() {
-        frozen |= agent.process().reach("freeze");
+        if (agent.process().reach("freeze")) {
+            tellGuard(() -> frozen = true);
+        }
     }
 
     @Override
     public void thaw() {
-        frozen &= !agent.process().reach("thaw");
+        if (agent.process().reach("thaw")) {
+            tellGuard(() -> frozen = false);
+        }
     }
 
     @Override
@@ -154,6 +169,18 @@ public final class ModelApps implements Apps {
     /** By the guard, or by a loss of power. */
     void vanish() {
         awake.clear();
+    }
+
+    private void tellGuard(Runnable message) {
+        unheard.add(message);
+        if (timeline.now() >= guardHearsFrom) {
+            guardCatchesUp();
+        }
+    }
+
+    private void guardCatchesUp() {
+        unheard.forEach(Runnable::run);
+        unheard.clear();
     }
 
     private void live(Tenure tenure, Awake apps, String app) {

@@ -8,6 +8,7 @@ import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.store.Call;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +89,10 @@ class BeatWentBackTest extends Incident {
     void norByALookoutThatSawItEvicted() {
         cutOff();
         wardens().forEach(Machine::powerOff);
-        runFor(5);
+        runFor(0.5);
+        long lists = count(Call.LIST);
+        runUntil(() -> count(Call.LIST) >= lists + bystanders().size() - 1); // Every lookout sees the newer beat.
+        runFor(0.5);
         putBack();
         fleet.operator().evict(box.name());
 

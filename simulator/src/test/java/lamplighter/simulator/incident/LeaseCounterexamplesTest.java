@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.ownership.Tenure;
@@ -48,10 +49,13 @@ class LeaseCounterexamplesTest extends Incident {
     @Test
     @DisplayName("OBEY_ACKED_ONLY")
     void anUnacknowledgedBeatThatNamesAWitnessBindsTheBox() {
-        open(8, 1, 8, lease(20));
-        BoxMachine box = deafToItsBeats();
+        open(8, 1, 8, WITNESSED);
+        edge().kill();
+        runFor(5);
+        BoxMachine box = deafToItsBeats(seconds(4));
+        assertThat(lifeOf(box).lastBeat().witness()).isNull();
 
-        complete(fleet.operator().set("witness=on", old -> old.withWitness(true)));
+        edge().start();
         runUntil(() -> lifeOf(box).lastBeat().witness() != null);
         box.isolate(FOR_GOOD);
 
@@ -63,12 +67,13 @@ class LeaseCounterexamplesTest extends Incident {
     @DisplayName("OBEY_ACKED_ONLY, with no edges")
     void anUnacknowledgedBeatThatStatesAShorterLeaseBindsTheBox() {
         open(8, 0, 8, lease(20));
-        BoxMachine box = deafToItsBeats();
+        BoxMachine box = deafToItsBeats(seconds(0));
 
         complete(fleet.operator().set("lease=2s", old -> old.withLeaseMillis(2000)));
-        runUntil(() -> lifeOf(box).lastBeat().leaseMillis() == 2000);
+        runUntil(() -> lifeOf(box).lastBeat().leaseMillis() < 20_000);
+        double stated = lifeOf(box).lastBeat().leaseMillis() / 1000.0;
 
-        assertThat(runUntil(() -> !serves(box))).isLessThan(2);
+        assertThat(runUntil(() -> !serves(box))).isLessThan(stated);
     }
 
     @Test
@@ -238,10 +243,11 @@ class LeaseCounterexamplesTest extends Incident {
         assertThat(count(Event.LAPSED)).isZero();
     }
 
-    /** A serving box whose next beat will land without its ever knowing. */
-    private BoxMachine deafToItsBeats() {
+    /** A serving box whose next beat to land will do so without its ever knowing. None lands before the time is over. */
+    private BoxMachine deafToItsBeats(Duration notBefore) {
         BoxMachine box = bystanders().stream().filter(this::serves).findFirst().orElseThrow();
         runUntilItHasBeaten(box);
+        box.uplink().delayRequests("put beats/", FOR_GOOD, notBefore);
         box.uplink().delayReplies("put beats/", LOST, FOR_GOOD);
         box.uplink().delayReplies("get beats/", LOST, FOR_GOOD);
         return box;
