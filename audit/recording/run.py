@@ -93,7 +93,6 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
 async def _prepare(options: Options, fleet: Fleet, console: Console, hostnames: dict[str, str]) -> None:
     await console.insist("--version")
     await fleet.start_store()
-    # A collection writes an object for every slot up to the limit, which takes a minute at the default.
     await console.insist("init", f"--slots={options.slots or options.hostnames + SPARE_SLOTS}")
     listing = options.out / "hostnames.csv"
     listing.write_text("hostname,app\n" + "".join(f"{hostname},{app}\n" for hostname, app in hostnames.items()))

@@ -39,7 +39,7 @@ class OldBucketIT {
             cluster.awaitSettled(1);
 
             assertThat(cluster.json("hosts", "collect").path("forgotten").asInt())
-                    .as("the deleted app; the other two tombstones lead to state")
+                    .as("the deleted app; the other two tombstones keep the names of apps")
                     .isOne();
             assertThat(cluster.run("hosts", "add", "dormant.example").err()).contains("keeps its state");
             cluster.ok("hosts", "add", "dormant.example", "--app", "dormant.example");

@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
         name = "collect",
         description = {
             "Forgets removed hostnames now, as edges do once there are many.",
-            "Every app is handed over once, 16 slots a second. Apps that have state are kept."
+            "Every app is handed over once, 16 slots a second. An app that has no hostname is kept until 'apps delete'."
         },
         footer = "%nExample:%n  lamplighter hosts collect")
 final class CollectCommand extends ReportingCommand {

@@ -1,8 +1,11 @@
 package lamplighter.edge.admin;
 
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lamplighter.node.Durations;
 import lamplighter.node.admin.Exchange;
 import lamplighter.protocol.calls.Futures;
@@ -33,8 +37,13 @@ final class Writes {
     private static final int MOST_AT_ONCE = 1024;
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
     private static final Executor SOON = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
-    private static final ObjectReader BODY =
-            new ObjectMapper().readerFor(Body.class).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    private static final ObjectReader BODY = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .withCoercionConfigDefaults(config -> Stream.of(CoercionInputShape.values())
+                    .forEach(shape -> config.setCoercion(shape, CoercionAction.Fail)))
+            .build()
+            .readerFor(Body.class);
 
     record Body(@Nullable String app, boolean replace) {}
 
@@ -169,6 +178,7 @@ final class Writes {
     private static void report(Exchange exchange, Throwable failure) {
         if (Futures.cause(failure) instanceof OperatorException refusal) {
             int status = switch (refusal.kind()) {
+                case INVALID -> 400;
                 case NOT_FOUND -> 404;
                 case CONFLICT -> 409;
                 case UNUSABLE, UNAVAILABLE -> 503;

@@ -113,6 +113,11 @@ class EdgeApiTest implements Changes {
                     a.example            | {"ap": "shop"}
                     a.example            | {"app": "../etc"}
                     a.example            | {} {}
+                    a.example            | {"app": 5}
+                    a.example            | {"app": true}
+                    a.example            | {"replace": "true"}
+                    a.example            | {"replace": 1}
+                    a.example            | {"app": "a", "app": "b"}
                     a.example            | null
                     a.example            | app=shop
                     """)

@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  * Keeps the whole catalog in memory for an edge, at the cost of one conditional get per poll.
  *
  * <p>It applies the head's log, and reloads the pages that changed only when it has fallen behind the log. Once loaded,
- * a head that went backwards or is gone, or a page that is corrupt or missing, is damage (rule 3). That lasts until
- * {@code recover} has rebuilt the catalog: ordinary writes on top of an old disk must not end it.
+ * a head that went backwards or is gone, or a page that is corrupt or missing, is damage (rule 3). It ends when the
+ * object turns out to be intact. But a head that went backwards is damage until {@code recover} has rebuilt the
+ * catalog: ordinary writes on top of an old disk must not end it.
  *
  * <p>Lookups are thread-safe; the rest runs on the protocol thread.
  */
 public final class CatalogFollower {
     private static final Duration POLL = Duration.ofMillis(400);
+
+    /** How often the pages of a damaged catalog are read again. */
+    private static final Duration RELOAD_GAP = Duration.ofSeconds(5);
 
     private final Context context;
     private final Runnable changed;
@@ -35,6 +39,8 @@ public final class CatalogFollower {
     private long floor;
     private long recovered;
     private @Nullable LocalTick readingSince;
+    private boolean wentBack;
+    private LocalTick loadedAt = LocalTick.LONG_AGO;
     private boolean readAgain;
     private Scheduler.Timer nextPoll = Scheduler.Timer.NONE;
 
@@ -140,8 +146,11 @@ public final class CatalogFollower {
         CatalogHead head = newest.head();
         LiveRows rows = live;
         if (rows != null) {
-            if (head.version() == version || (damage != null && head.recovered() <= recovered)) {
+            if (wentBack && head.recovered() <= recovered) {
                 return CompletableFuture.completedFuture(false);
+            }
+            if (head.version() == version) {
+                return CompletableFuture.completedFuture(damage != null && publish(rows, head));
             }
             if (head.since() <= version && !rows.isOvergrown()) {
                 rows.apply(head.log().stream()
@@ -150,6 +159,10 @@ public final class CatalogFollower {
                 return CompletableFuture.completedFuture(publish(rows, head));
             }
         }
+        if (damage != null && head.recovered() <= recovered && !context.elapsed(loadedAt, RELOAD_GAP)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        loadedAt = context.now();
         return reader.pages(newest, PageRef.namePages(), rows == null ? null : rows.base())
                 .thenApply(catalog -> publish(new LiveRows(catalog), catalog.head()));
     }
@@ -160,14 +173,16 @@ public final class CatalogFollower {
         hostnames = head.hostnames();
         version = head.version();
         damage = null;
+        wentBack = false;
         return true;
     }
 
     private boolean noteDamage(Throwable failure) {
         Throwable cause = Futures.cause(failure);
-        if (!(cause instanceof CatalogDamage)) {
+        if (!(cause instanceof CatalogDamage found)) {
             throw new IllegalStateException("following the catalog failed", cause);
         }
+        wentBack |= found.wentBack();
         if (damage != null) {
             return false;
         }

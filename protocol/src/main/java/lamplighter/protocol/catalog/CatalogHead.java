@@ -35,6 +35,7 @@ public record CatalogHead(
         List<Row> log,
         long reservedMillis) {
     public static final String KEY = "catalog/head";
+    public static final String COPY_KEY = "catalog/copy";
     public static final int MAX_SLOTS = 1 << 22;
     public static final int DEFAULT_SLOTS = 16_384;
 

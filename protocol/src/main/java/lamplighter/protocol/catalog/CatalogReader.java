@@ -122,8 +122,10 @@ public final class CatalogReader {
         CatalogHead head = Json.decode(found.body(), CatalogHead.class)
                 .orElseThrow(() -> new CatalogDamage(CatalogHead.KEY + " is corrupt"));
         if (known != null && !head.mayFollow(known.head())) {
-            throw new CatalogDamage("the catalog went back from version %d to another history, now at version %d"
-                    .formatted(known.head().version(), head.version()));
+            throw new CatalogDamage(
+                    "the catalog went back from version %d to another history, now at version %d"
+                            .formatted(known.head().version(), head.version()),
+                    true);
         }
         var catalog = new Catalog(head, found.tag(), Map.of());
         if (newest == null || head.version() > newest.head().version()) {

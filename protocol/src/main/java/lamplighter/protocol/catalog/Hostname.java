@@ -1,12 +1,14 @@
 package lamplighter.protocol.catalog;
 
+import com.google.common.net.InternetDomainName;
 import com.ibm.icu.text.IDNA;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The one spelling of a hostname that the catalog stores: lower-case ASCII, Unicode labels in Punycode (UTS 46,
- * non-transitional, as browsers do it), no trailing dot. A leading {@code *.} covers exactly one label.
+ * non-transitional, as browsers do it), no trailing dot. Underscores count as letters, as they do for browsers and
+ * the DNS. A leading {@code *.} covers exactly one label.
  */
 public final class Hostname {
     private static final int MAX_LENGTH = 253;
@@ -45,6 +47,19 @@ public final class Hostname {
         return dot < 0 || isWildcard(normalised) ? null : "*" + normalised.substring(dot);
     }
 
+    /**
+     * Whether it is a wildcard over a suffix under which anybody can register a domain, such as {@code *.co.uk}. The
+     * private part of the Public Suffix List does not count: it holds the very domains of hosting platforms.
+     */
+    public static boolean coversPublicSuffix(String normalised) {
+        if (!isWildcard(normalised)) {
+            return false;
+        }
+        String parent = normalised.substring(WILDCARD.length());
+        return InternetDomainName.isValid(parent)
+                && InternetDomainName.from(parent).isRegistrySuffix();
+    }
+
     private static @Nullable String spell(String text) {
         String name = isAscii(text) ? text.toLowerCase(Locale.ROOT) : Unicode.toAscii(text);
         return name != null && name.endsWith(".") ? name.substring(0, name.length() - 1) : name;
@@ -77,7 +92,7 @@ public final class Hostname {
                 }
                 labelStart = i + 1;
                 digitsOnly = true;
-            } else if ((c >= 'a' && c <= 'z') || c == '-') {
+            } else if ((c >= 'a' && c <= 'z') || c == '-' || c == '_') {
                 digitsOnly = false;
             } else if (c < '0' || c > '9') {
                 return characterFault(c);

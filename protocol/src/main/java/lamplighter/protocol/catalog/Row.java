@@ -30,7 +30,7 @@ public record Row(
 
     private static final String SAME_AS_HOSTNAME = "=";
 
-    /** Follows the status, of which the first release reads one letter: to it, the hostname is merely removed. */
+    /** Follows the status. */
     static final char MOVING_TO = '>';
 
     public enum Status {

@@ -7,6 +7,8 @@ public final class OperatorException extends RuntimeException {
     public enum Kind {
         /** No such hostname, app or box. Nothing changed. */
         NOT_FOUND,
+        /** The request is wrong whatever is stored. Nothing changed. */
+        INVALID,
         /** The request contradicts what is stored. Nothing changed. */
         CONFLICT,
         /** The bucket is damaged, holds no cluster, or has a newer format. */

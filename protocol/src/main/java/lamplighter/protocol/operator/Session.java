@@ -14,35 +14,40 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogDamage;
+import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 
-/** What an operator's actions share while they run: a patient context, the roster, the catalog, and a pace. */
+/** What an operator's actions share while they run: a context that can give up, the roster, the catalog, and a pace. */
 public final class Session {
     private static final Duration POLL = Duration.ofMillis(200);
 
-    private final CommandDeadline patience;
+    private final CommandDeadline deadline;
     private final Context context;
     private final RosterFollower rosters;
     private final RequestPacer pace;
     private final CatalogReader catalogs;
+    private final SpareCopy<CatalogHead> headCopy;
+    private final SpareCopy<RosterChoices> choicesCopy;
     private final List<CompletableFuture<?>> running = new ArrayList<>();
 
     public Session(Context outer) {
-        patience = new CommandDeadline(outer, this::fail);
-        context = patience.context();
+        deadline = new CommandDeadline(outer, this::fail);
+        context = deadline.context();
         rosters = new RosterFollower(context, () -> {});
         pace = new RequestPacer(context, rosters);
         catalogs = new CatalogReader(context, pace::turn);
+        headCopy = new SpareCopy<>(context, CatalogHead.COPY_KEY, CatalogHead.class, CatalogHead::version);
+        choicesCopy = new SpareCopy<>(context, RosterChoices.KEY, RosterChoices.class, RosterChoices::epoch);
     }
 
     /** Runs the work in a session of its own, and leaves nothing running afterwards. */
     public static <T> CompletableFuture<T> once(Context outer, Function<Session, CompletableFuture<T>> work) {
         var session = new Session(outer);
-        return session.run(work).whenComplete((_, _) -> session.patience.end());
+        return session.run(work).whenComplete((_, _) -> session.deadline.end());
     }
 
     /** A failure ends the session, since what it has read can no longer be trusted. */
@@ -61,7 +66,7 @@ public final class Session {
     }
 
     public boolean isOver() {
-        return patience.isOver();
+        return deadline.isOver();
     }
 
     public Context context() {
@@ -78,6 +83,20 @@ public final class Session {
 
     public RosterFollower rosters() {
         return rosters;
+    }
+
+    public SpareCopy<CatalogHead> headCopy() {
+        return headCopy;
+    }
+
+    public SpareCopy<RosterChoices> choicesCopy() {
+        return choicesCopy;
+    }
+
+    /** As {@link #amendRoster}, for a change to the {@link RosterChoices}. */
+    public CompletableFuture<Void> amendChoices(Function<Roster, Optional<Change>> wanted) {
+        var _ = choicesCopy.read();
+        return amendRoster(wanted).thenCompose(_ -> choicesCopy.save(RosterChoices.of(rosters.roster())));
     }
 
     /** Reads the roster afresh. Fails if the bucket has no cluster, a newer format, or damage. */
@@ -138,7 +157,7 @@ public final class Session {
     }
 
     private void fail(Throwable cause) {
-        patience.end();
+        deadline.end();
         Throwable failure =
                 cause instanceof CatalogDamage ? OperatorException.damage(requireNonNull(cause.getMessage())) : cause;
         List.copyOf(running).forEach(result -> result.completeExceptionally(failure));

@@ -67,13 +67,10 @@ public final class Slots {
         return Binding.key(slot) + " is missing or corrupt";
     }
 
-    /** Keeps an object that exists, but clears one that is left over. Only for a slot that the roster last read has not opened. */
-    public CompletableFuture<Boolean> create(int slot) {
-        return create(Binding.blank(
-                slot, session.context().uniqueId(), session.rosters().storeNow()));
-    }
-
-    /** Whether the object is now that one, under the usual tag for its body. */
+    /**
+     * Keeps an object that exists, but clears one that is left over. Completes with whether the object is now that one,
+     * under the usual tag for its body.
+     */
     private CompletableFuture<Boolean> create(Binding blank) {
         Write write = blank.replacing(null);
         return Futures.write(session.context(), write).thenCompose(outcome -> switch (outcome) {

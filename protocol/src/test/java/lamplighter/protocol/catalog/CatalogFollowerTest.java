@@ -107,6 +107,21 @@ class CatalogFollowerTest {
     }
 
     @Test
+    void aHeadThatTurnsOutToBeIntactEndsTheDamage() {
+        desk.add("shop.example", null);
+        CatalogFollower follower = follow();
+        byte[] head = bench.body(CatalogHead.KEY);
+        bench.erase(CatalogHead.KEY);
+        bench.runFor(A_POLL);
+        assertThat(follower.damage()).isNotNull();
+
+        bench.store(CatalogHead.KEY, head);
+        bench.runFor(A_POLL);
+
+        assertThat(follower.damage()).isNull();
+    }
+
+    @Test
     void aMissingPageIsNeverTakenForAnEmptyOne() {
         desk.add(Desk.numbered("a", 2000));
         String key = desk.head().pages().getFirst().key();

@@ -13,6 +13,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HostnameTest {
+    @Test
+    void anUnderscoreIsALetterAsBrowsersHaveIt() {
+        assertThat(Hostname.normalise("My_Shop.example")).isEqualTo("my_shop.example");
+        assertThat(Hostname.ofRequest("_pr_.bücher.example")).isEqualTo("_pr_.xn--bcher-kva.example");
+        assertThat(Hostname.ofRequest("a.1_")).isEqualTo("a.1_");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "Shop.EXAMPLE.com., shop.example.com",
@@ -36,7 +43,7 @@ class HostnameTest {
         "a..example, empty label",
         "a.example.., empty label",
         "-a.example, hyphen",
-        "a_b.example, contains '_'",
+        "a+b.example, contains '+'",
         "a b.example, space",
         "https://a.example, leave out the scheme",
         "a.example:443, leave out the scheme",

@@ -34,7 +34,7 @@ public final class ClusterSettings {
         return Session.once(
                 context,
                 session -> session.roster()
-                        .thenCompose(_ -> session.amendRoster(roster -> Optional.of(change.apply(roster.settings()))
+                        .thenCompose(_ -> session.amendChoices(roster -> Optional.of(change.apply(roster.settings()))
                                 .filter(wanted -> !wanted.equals(roster.settings()))
                                 .map(Change::setting)))
                         .thenApply(_ -> session.rosters().roster().settings()));

@@ -106,7 +106,7 @@ public final class Draining {
     }
 
     private CompletableFuture<Void> setDrained(boolean drained) {
-        return session.amendRoster(roster -> roster.drained().contains(box) == drained
+        return session.amendChoices(roster -> roster.drained().contains(box) == drained
                 ? Optional.empty()
                 : Optional.of(Change.draining(box, drained)));
     }

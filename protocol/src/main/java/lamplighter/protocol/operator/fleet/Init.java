@@ -45,7 +45,10 @@ public final class Init {
     private CompletableFuture<Result> run(int slotLimit) {
         return Futures.get(context, Cluster.KEY, null)
                 .thenCompose(found -> found instanceof GetResult.Missing(StoreTime now)
-                        ? create(slotLimit, now)
+                        // Only a cluster that has been in use leaves a copy of its catalog's head.
+                        ? session.headCopy()
+                                .read()
+                                .thenCompose(copy -> copy.isEmpty() ? create(slotLimit, now) : completedFuture(false))
                         : completedFuture(false))
                 .thenCompose(created -> session.catalog(IntStream.empty())
                         .thenApply(catalog -> new Result(

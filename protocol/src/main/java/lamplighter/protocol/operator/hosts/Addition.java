@@ -94,7 +94,7 @@ final class Addition {
 
     /** What {@link #run} would do, or the refusal that it would meet. */
     CompletableFuture<HostChanges.Added> preview() {
-        return writer.edit(names, progress, draft -> {
+        return writer.inspect(names, progress, draft -> {
             List<Assignment> due = due(draft);
             return result(due.size(), (int)
                     due.stream().filter(a -> draft.live(a.hostname()) != null).count());
@@ -177,7 +177,8 @@ final class Addition {
     /** The assignments that are not yet true. Throws if any of them may not be made. */
     private List<Assignment> due(CatalogDraft draft) {
         var due = new LinkedHashMap<String, Assignment>();
-        var problems = new ArrayList<OperatorException.Problem>();
+        var invalid = new ArrayList<OperatorException.Problem>();
+        var conflicts = new ArrayList<OperatorException.Problem>();
         for (Assignment assignment : assignments) {
             String hostname = assignment.hostname();
             Row live = draft.live(hostname);
@@ -188,19 +189,39 @@ final class Addition {
             if (held && live == null) {
                 due.putIfAbsent(hostname, new Assignment(hostname, holder));
             } else if (!held && mode != Mode.FINISH) {
-                String objection = objection(assignment, holder, due.putIfAbsent(hostname, assignment), draft);
-                if (objection != null) {
-                    problems.add(new OperatorException.Problem(hostname, objection));
+                String fault = holder == null ? fault(assignment) : null;
+                String conflict = conflict(assignment, holder, due.putIfAbsent(hostname, assignment), draft);
+                if (fault != null) {
+                    invalid.add(new OperatorException.Problem(hostname, fault));
+                } else if (conflict != null) {
+                    conflicts.add(new OperatorException.Problem(hostname, conflict));
                 }
             }
         }
-        if (!problems.isEmpty()) {
-            throw new OperatorException(OperatorException.Kind.CONFLICT, problems);
+        if (!invalid.isEmpty()) {
+            invalid.addAll(conflicts);
+            throw new OperatorException(OperatorException.Kind.INVALID, invalid);
+        } else if (!conflicts.isEmpty()) {
+            throw new OperatorException(OperatorException.Kind.CONFLICT, conflicts);
         }
         return List.copyOf(due.values());
     }
 
-    private @Nullable String objection(
+    /** Only for new hostnames, so that one that is in the catalog can always be exported, imported and moved. */
+    private static @Nullable String fault(Assignment assignment) {
+        String hostname = assignment.hostname();
+        if (Hostname.coversPublicSuffix(hostname)) {
+            return "%s would cover everybody's domains, since %s is a public suffix"
+                    .formatted(hostname, hostname.substring(2));
+        }
+        if (assignment.app() == null && hostname.startsWith("_.")) {
+            return "%s would share its default app with the wildcard *%s; name its app with --app"
+                    .formatted(hostname, hostname.substring(1));
+        }
+        return null;
+    }
+
+    private @Nullable String conflict(
             Assignment assignment, @Nullable String holder, @Nullable Assignment twin, CatalogDraft draft) {
         String hostname = assignment.hostname();
         String app = assignment.appOrDefault();

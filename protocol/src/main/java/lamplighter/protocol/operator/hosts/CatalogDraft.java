@@ -145,8 +145,8 @@ final class CatalogDraft {
 
     void add(String hostname, String appName, long floor) {
         int slot = slotOf(appName);
-        GenerationFloor horizon = GenerationFloor.in(rowsOf(GenerationFloor.REACHED));
-        long forgotten = horizon == null || slot < horizon.slots() ? 0 : horizon.generation();
+        GenerationFloor reached = GenerationFloor.in(rowsOf(GenerationFloor.REACHED));
+        long forgotten = reached == null || slot < reached.slots() ? 0 : reached.generation();
         endMove(hostname);
         put(new Row(hostname, appName, slot, Math.max(floor, forgotten), Row.Status.LIVE, version));
     }
@@ -181,12 +181,12 @@ final class CatalogDraft {
     }
 
     /** Gives one of the two names of {@link GenerationFloor} that value. */
-    GenerationFloor setHorizon(String name, long generation, int slots) {
-        var horizon = new GenerationFloor(generation, slots, version);
-        Row row = horizon.asRow(name);
+    GenerationFloor setFloor(String name, long generation, int slots) {
+        var floor = new GenerationFloor(generation, slots, version);
+        Row row = floor.asRow(name);
         rowsOf(name).stream().filter(other -> !other.app().equals(row.app())).forEach(this::drop);
         put(row);
-        return horizon;
+        return floor;
     }
 
     /** Forgets the tombstone, unless it has changed or is gone. */

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * version that it read. If another writer came first, the edits run again on the new version, in a hurry. An
  * attempt that is slow all the same, or that keeps losing, first reserves the head. Whatever an interrupted
  * commit leaves behind is unused, and harmless.
+ *
+ * <p>An edit is answered once the head's spare copy has it too. The next commit does not wait for that.
  */
 final class CatalogWriter {
     /** Edits beyond this many are refused until the queue has drained. */
@@ -61,13 +63,23 @@ final class CatalogWriter {
         final Collection<String> names;
         final Progress progress;
         final Function<CatalogDraft, T> edit;
+        final boolean readOnly;
         final CompletableFuture<T> result = new CompletableFuture<>();
         Runnable answer = () -> {};
 
-        Job(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
+        Job(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit, boolean readOnly) {
+            this.readOnly = readOnly;
             this.names = names;
             this.progress = progress;
             this.edit = edit;
+        }
+
+        void finish(@Nullable Throwable failure) {
+            if (failure == null) {
+                answer.run();
+            } else {
+                result.completeExceptionally(Futures.cause(failure));
+            }
         }
 
         void apply(CatalogDraft draft) {
@@ -95,11 +107,19 @@ final class CatalogWriter {
      * @param edit may run several times; to refuse, it throws an {@link OperatorException} before changing anything
      */
     <T> CompletableFuture<T> edit(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
+        return enqueue(new Job<>(names, progress, edit, false));
+    }
+
+    /** As {@link #edit}, for a function that changes nothing. By itself it causes no write. */
+    <T> CompletableFuture<T> inspect(Collection<String> names, Progress progress, Function<CatalogDraft, T> question) {
+        return enqueue(new Job<>(names, progress, question, true));
+    }
+
+    private <T> CompletableFuture<T> enqueue(Job<T> job) {
         if (waiting.size() >= MAX_WAITING) {
             return CompletableFuture.failedFuture(new OperatorException(
                     OperatorException.Kind.UNAVAILABLE, "too many changes are waiting for the bucket; try again"));
         }
-        var job = new Job<>(names, progress, edit);
         waiting.add(job);
         commitWaiting();
         return job.result;
@@ -125,21 +145,30 @@ final class CatalogWriter {
             session = new Session(outer);
             written = null;
         }
-        var _ = session.run(_ -> attempt(batch, 0, "", null)).whenComplete((_, failure) -> {
-            for (Job<?> job : jobs) {
-                if (failure == null) {
-                    job.answer.run();
-                } else {
-                    job.result.completeExceptionally(failure);
-                }
-            }
+        Session current = session;
+        boolean writes = jobs.stream().anyMatch(job -> !job.readOnly);
+        if (writes) {
+            var _ = current.headCopy().read();
+        }
+        var committed = current.run(_ -> attempt(batch, 0, "", null));
+        // Even if nothing changed: the edit may repeat one that was interrupted between the head and its copy.
+        var _ = committed
+                .thenCompose(
+                        head -> writes ? current.run(_ -> current.headCopy().save(head)) : Futures.done())
+                .whenComplete((_, failure) -> jobs.forEach(job -> job.finish(failure)));
+        var _ = committed.whenComplete((_, _) -> {
             committing = false;
             commitWaiting();
         });
     }
 
-    /** @param reservation the write that reserved the head for this batch, if any */
-    private CompletableFuture<Void> attempt(Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
+    /**
+     * Completes with a head that has the batch's changes.
+     *
+     * @param reservation the write that reserved the head for this batch, if any
+     */
+    private CompletableFuture<CatalogHead> attempt(
+            Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
         return read(batch, losses > 0, reservation, earlier).thenCompose(base -> {
             var draft = new CatalogDraft(base, batch.names());
             batch.jobs().forEach(job -> job.apply(draft));
@@ -147,7 +176,7 @@ final class CatalogWriter {
             if (changed.isEmpty()
                     && draft.dropped().isEmpty()
                     && draft.totals().equals(Revision.Totals.of(base.head()))) {
-                return Futures.done();
+                return completedFuture(base.head());
             }
             var revision =
                     new Revision(base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
@@ -187,7 +216,7 @@ final class CatalogWriter {
                 Revision.likelyFolded(head, hurried ? 0 : batch.names().size() - 1));
     }
 
-    private CompletableFuture<Void> commit(
+    private CompletableFuture<CatalogHead> commit(
             Batch batch, int losses, Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
         return new Commit(session, batch.progress())
                 .write(base, revision, slotsReady)
@@ -199,7 +228,7 @@ final class CatalogWriter {
                     if (!revision.folded().isEmpty()) {
                         var _ = sweeper.sweepSoon(session);
                     }
-                    return landed ? Futures.done() : attempt(batch, losses + 1, "", base);
+                    return landed ? completedFuture(revision.head()) : attempt(batch, losses + 1, "", base);
                 });
     }
 

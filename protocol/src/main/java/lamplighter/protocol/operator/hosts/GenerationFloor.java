@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What stands in for forgotten tombstones (rule 10): none of their hostnames was served above this generation, and the
  * first {@code slots} slots serve only above it, and only requests routed by this version of the catalog or a later one.
  *
- * <p>It is stored as a tombstone under a name that no hostname can have, so that every release carries it along.
+ * <p>It is stored as a tombstone under a name that no hostname can have.
  */
 record GenerationFloor(long generation, int slots, long version) {
     /** The one that a collection is working towards. */

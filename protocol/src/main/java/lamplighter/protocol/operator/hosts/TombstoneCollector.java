@@ -5,11 +5,9 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +16,6 @@ import java.util.stream.Stream;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Catalog;
-import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Orders;
@@ -35,7 +32,8 @@ import lamplighter.protocol.ownership.Binding;
  *   <li>Plan a {@link GenerationFloor} above every slot's generation, and commit it.
  *   <li>Order every slot past it, a few at a time, since each is a handover. No stale edge reaches a removed hostname's
  *       app after that, and wherever the hostname is added again, it starts higher than it has been.
- *   <li>Drop the tombstones that are older than the plan, but for those that lead to an app's state.
+ *   <li>Drop the tombstones that are older than the plan, but for those of an app that has no hostname and was not
+ *       deleted. They keep its name from a new customer, and its data may lie outside the bucket.
  * </ol>
  *
  * <p>Whoever finds a plan takes it up, so rivals and successors hand no slot over twice.
@@ -54,10 +52,11 @@ final class TombstoneCollector {
     private final Slots slots;
     private final Orders orders;
 
-    /** For each slot whose tombstones may go, the sorted hashes of its apps that have state. A collision keeps a row. */
-    private final Map<Integer, int[]> appsWithState = new HashMap<>();
+    /** The slots whose tombstones may go. */
+    private final BitSet fenced = new BitSet();
 
     private long highest;
+    private int covered;
 
     TombstoneCollector(Session session, CatalogWriter writer, Progress progress) {
         this.session = session;
@@ -73,10 +72,11 @@ final class TombstoneCollector {
             if (planned != null) {
                 return reach(planned);
             }
-            return survey().thenCompose(_ -> spare(catalog).count() < least
+            return spare(catalog).count() < least
                     ? completedFuture(new Collected(0, tombstones(catalog)))
-                    : writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan)
-                            .thenCompose(this::reach));
+                    : survey().thenCompose(
+                                    _ -> writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan))
+                            .thenCompose(this::reach);
         });
     }
 
@@ -87,38 +87,29 @@ final class TombstoneCollector {
                         range(0, session.rosters().roster().slots()),
                         "Reading slots",
                         progress,
-                        slot -> slots.read(slot).thenAccept(stored -> {
-                            highest = Math.max(highest, stored.binding().generation());
-                            noteState(stored.binding());
-                        }));
+                        slot -> slots.read(slot)
+                                .thenAccept(stored -> highest =
+                                        Math.max(highest, stored.binding().generation())));
     }
 
-    /**
-     * Under the usual limit it also covers the slots that are yet to be opened, because the first release, which may
-     * open them, knows of no horizon. Rows in a slot that it does not cover get it as their floor.
-     */
+    /** It covers the open slots. Rows in any other get its generation as their own floor. */
     private GenerationFloor plan(CatalogDraft draft) {
         GenerationFloor rivals = GenerationFloor.in(draft.rowsOf(GenerationFloor.PLANNED));
         GenerationFloor reached = GenerationFloor.in(draft.rowsOf(GenerationFloor.REACHED));
         return rivals != null
                 ? rivals
-                : draft.setHorizon(
+                : draft.setFloor(
                         GenerationFloor.PLANNED,
                         Math.max(highest, reached == null ? 0 : reached.generation()) + HEADROOM,
-                        Math.max(
-                                session.rosters().roster().slots(),
-                                draft.slotLimit() <= CatalogHead.DEFAULT_SLOTS ? draft.slotLimit() : 0));
+                        session.rosters().roster().slots());
     }
 
     private CompletableFuture<Collected> reach(GenerationFloor plan) {
-        appsWithState.clear();
         return session.roster()
                 .thenCompose(roster -> {
-                    List<Integer> unopened = range(roster.slots(), plan.slots());
-                    return session.pace()
-                            .each(unopened, "Creating slots", progress, slots::create)
-                            .thenCompose(_ -> handOver(unopened, plan))
-                            .thenCompose(_ -> handOverFrom(0, Math.min(roster.slots(), plan.slots()), plan));
+                    covered =
+                            Math.min(roster.slots(), plan.slots()); // A plan of format 1 may name slots that are shut.
+                    return handOverFrom(0, covered, plan);
                 })
                 .thenCompose(_ -> drop(plan, 0))
                 .thenApply(collected -> {
@@ -149,32 +140,25 @@ final class TombstoneCollector {
                                 Progress.NONE,
                                 slot -> slots.read(slot).thenAccept(stored -> {
                                     if (isWithin(plan, stored.binding())) {
-                                        noteState(stored.binding());
+                                        fenced.set(slot);
                                     }
                                 }))
                         .thenApply(_ -> owned));
     }
 
-    /** Whether every generation that could serve an older catalog is over, and none was above the horizon. */
+    /** Whether every generation that could serve an older catalog is over, and none was above the plan's. */
     private static boolean isWithin(GenerationFloor plan, Binding binding) {
         return binding.catalog() >= plan.version()
                 ? binding.generation() - 1 <= plan.generation()
                 : binding.owner() == null && binding.generation() <= plan.generation();
     }
 
-    private void noteState(Binding binding) {
-        appsWithState.put(
-                binding.slot(),
-                binding.states().keySet().stream()
-                        .mapToInt(String::hashCode)
-                        .sorted()
-                        .toArray());
-    }
-
     private CompletableFuture<Collected> drop(GenerationFloor plan, long before) {
         return session.catalog(PageRef.namePages()).thenCompose(catalog -> {
             List<Row> rows = spare(catalog)
-                    .filter(row -> row.version() < plan.version() && row.floor() <= plan.generation())
+                    .filter(row -> fenced.get(row.slot())
+                            && row.version() < plan.version()
+                            && row.floor() <= plan.generation())
                     .limit(ROWS_AT_ONCE)
                     .toList();
             boolean last = rows.size() < ROWS_AT_ONCE;
@@ -188,33 +172,28 @@ final class TombstoneCollector {
         });
     }
 
-    private static long drop(CatalogDraft draft, GenerationFloor plan, List<Row> rows, boolean last) {
+    private long drop(CatalogDraft draft, GenerationFloor plan, List<Row> rows, boolean last) {
         if (!plan.equals(GenerationFloor.in(draft.rowsOf(GenerationFloor.PLANNED)))) {
             return 0; // A rival has finished it, or a recovery has written every row anew.
         }
         if (last) {
             draft.drop(plan.asRow(GenerationFloor.PLANNED));
         }
-        draft.setHorizon(GenerationFloor.REACHED, plan.generation(), plan.slots());
+        draft.setFloor(GenerationFloor.REACHED, plan.generation(), covered);
         return rows.stream().filter(draft::drop).count();
     }
 
     /** The tombstones that serve rule 10 alone. An app's rows are all in the page of its name. */
-    private Stream<Row> spare(Catalog catalog) {
+    private static Stream<Row> spare(Catalog catalog) {
         return PageRef.namePages().boxed().flatMap(page -> {
             List<Row> rows = catalog.rowsIn(page)
                     .filter(row -> PageRef.ofName(row.app()) == page && !GenerationFloor.isStoredIn(row))
                     .toList();
             Set<String> served = rows.stream().filter(Row::isLive).map(Row::app).collect(toSet());
-            return rows.stream().filter(row -> {
-                int[] hashes = appsWithState.get(row.slot());
-                return !row.isLive()
-                        && !row.isMoving()
-                        && hashes != null
-                        && (row.status() == Row.Status.DELETED
-                                || served.contains(row.app())
-                                || Arrays.binarySearch(hashes, row.app().hashCode()) < 0);
-            });
+            return rows.stream()
+                    .filter(row -> !row.isLive()
+                            && !row.isMoving()
+                            && (row.status() == Row.Status.DELETED || served.contains(row.app())));
         });
     }
 

@@ -29,19 +29,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whatever can still be read of the catalog. Every row is in a name page and in a slot page, so one lost page loses
- * nothing. Without the head, all pages in the bucket are merged, and the changes that were only in its log are gone.
+ * nothing. Nor does a lost head, since its spare copy has every change that was confirmed. Without either, all pages
+ * in the bucket are merged, and the changes that were only in the head's log are gone.
  */
 final class DamagedCatalog {
     private final Map<Key, Row> newest = new LinkedHashMap<>();
     private final @Nullable CatalogHead head;
     private final @Nullable ETag tag;
+    private final boolean fromCopy;
     private long version;
 
     private record Key(String hostname, String app) {}
 
-    private DamagedCatalog(Optional<GetResult.Found> found) {
-        head = found.flatMap(object -> Json.decode(object.body(), CatalogHead.class))
+    private DamagedCatalog(Optional<GetResult.Found> found, Optional<CatalogHead> copy) {
+        CatalogHead original = found.flatMap(object -> Json.decode(object.body(), CatalogHead.class))
                 .orElse(null);
+        fromCopy = copy.isPresent() && (original == null || copy.get().version() > original.version());
+        head = fromCopy ? copy.get() : original;
         tag = found.map(GetResult.Found::tag).orElse(null);
         if (head != null) {
             version = head.version();
@@ -52,7 +56,7 @@ final class DamagedCatalog {
     static CompletableFuture<DamagedCatalog> read(Session session, Progress progress) {
         Context context = session.context();
         return Futures.object(context, CatalogHead.KEY)
-                .thenApply(DamagedCatalog::new)
+                .thenCombine(session.headCopy().read(), DamagedCatalog::new)
                 .thenCompose(remains -> remains.pages(context)
                         .thenCompose(pages -> session.pace()
                                 .eachPage(pages, "Reading the catalog", progress, page -> remains.read(context, page)))
@@ -107,7 +111,7 @@ final class DamagedCatalog {
 
     List<String> losses() {
         if (head == null) {
-            return List.of("the catalog's head was lost, and with it the latest changes to hostnames:"
+            return List.of("the catalog's head and its copy were lost, and with them the latest changes to hostnames:"
                     + " import your list again, with its app column, and check for removed hostnames that are back");
         }
         long lost =
@@ -117,12 +121,16 @@ final class DamagedCatalog {
                 : List.of();
     }
 
+    /** The copy may be a commit behind, and that commit may have replaced some of its pages. */
     private CompletableFuture<List<PageRef>> pages(Context context) {
-        return head != null
+        return head != null && !fromCopy
                 ? completedFuture(head.pages())
                 : Futures.list(context, PageRef.PREFIX)
                         .thenApply(listing -> listing.entries().stream()
                                 .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
+                                .filter(page -> head == null
+                                        || page.version() > head.version()
+                                        || page.equals(head.page(page.number())))
                                 .toList());
     }
 

@@ -16,6 +16,7 @@ import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
@@ -50,6 +51,7 @@ public final class Recovery {
     private final BeatFence fence;
     private final List<String> losses = new ArrayList<>();
     private String cluster = "";
+    private RosterChoices choices = RosterChoices.of(Roster.EMPTY);
 
     private Recovery(Session session, Progress progress) {
         this.session = session;
@@ -76,6 +78,7 @@ public final class Recovery {
                                     stored, found.map(GetResult.Found::tag).orElse(null)));
                 })
                 .thenCompose(_ -> session.refreshRoster())
+                .thenCompose(_ -> findChoices())
                 .thenCompose(_ -> fence.run())
                 .thenCompose(_ -> salvage.repair(session.rosters().roster().slots(), highestInRoster()))
                 .thenCompose(this::restart);
@@ -90,21 +93,32 @@ public final class Recovery {
                         context, new Write(Cluster.KEY, tag, Json.encode(new Cluster(Cluster.FORMAT, cluster))));
     }
 
+    private CompletableFuture<Void> findChoices() {
+        return session.choicesCopy().read().thenAccept(copy -> {
+            choices = RosterChoices.of(session.rosters().roster());
+            if (copy.isPresent() && copy.get().epoch() > choices.epoch()) {
+                choices = copy.get();
+            } else if (session.rosters().head() == null) {
+                losses.add("the roster was lost, and no copy of its settings was found: they are at their defaults,"
+                        + " and no box is drained");
+            }
+        });
+    }
+
     private long highestInRoster() {
         RosterHead halted = halt.written();
-        return halted == null ? 0 : halted.revision();
+        return Math.max(choices.epoch(), halted == null ? 0 : halted.revision());
     }
 
     private CompletableFuture<Result> restart(Salvage.Repair repair) {
         return halt.confirm().thenCompose(found -> {
             RosterHead head = Halt.headIn(found);
-            Roster old = session.rosters().roster();
             long floor = Math.max(repair.floor(), head == null ? 0 : head.revision());
             var fresh = RosterHead.fresh(
                     cluster,
                     context.uniqueId(),
                     repair.now(),
-                    Change.restarting(floor, old.settings(), repair.slots(), old.drained()));
+                    Change.restarting(floor, choices.settings(), repair.slots(), choices.drained()));
             var write =
                     new Write(RosterHead.KEY, found.map(GetResult.Found::tag).orElse(null), Json.encode(fresh));
             return Futures.write(context, write)
@@ -122,9 +136,6 @@ public final class Recovery {
     }
 
     private Result result(Salvage.Repair repair, long floor) {
-        if (session.rosters().head() == null) {
-            losses.add("the roster was lost: settings are back at their defaults, and no box is drained");
-        }
         losses.addAll(repair.losses());
         return new Result(floor, fence.boxes(), repair.hostnames(), losses);
     }

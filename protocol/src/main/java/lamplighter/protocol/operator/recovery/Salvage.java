@@ -41,7 +41,7 @@ final class Salvage {
     private final SortedMap<String, Integer> slotsOfAppsWithState = new TreeMap<>();
     private long floor;
 
-    /** A collection leaves objects for slots that were never opened, and those stay shut. */
+    /** An interrupted import, or a collection under format 1, leaves objects for unopened slots. Those stay shut. */
     private int slotsUsed;
 
     /** @param floor above every generation, epoch and catalog version that has been issued */
@@ -149,8 +149,9 @@ final class Salvage {
         return commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision)
                 .thenCompose(_ -> commit.writeHead(remains.tag(), revision.head()))
                 .thenCompose(landed -> landed
-                        ? new PageSweeper(context)
-                                .sweepSoon(session)
+                        ? session.headCopy()
+                                .save(revision.head())
+                                .thenCompose(_ -> new PageSweeper(context).sweepSoon(session))
                                 .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames(), losses(remains)))
                         : DamagedCatalog.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));

@@ -129,7 +129,7 @@ class HostChangesTest {
         desk.add("second.example", null);
 
         List<Bench.Call> gets = bench.takeCalls().stream()
-                .filter(call -> call.kind().equals("get"))
+                .filter(call -> call.kind().equals("get") && !call.key().equals(CatalogHead.COPY_KEY))
                 .toList();
         assertThat(gets).anyMatch(call -> call.key().startsWith(PageRef.PREFIX));
         assertThat(gets.getFirst().key())

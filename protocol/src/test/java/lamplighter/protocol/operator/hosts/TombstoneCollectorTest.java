@@ -10,7 +10,6 @@ import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Desk;
 import lamplighter.protocol.catalog.CatalogFollower;
-import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Page;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
@@ -18,50 +17,35 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.hosts.HostChanges.Collected;
 import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TombstoneCollectorTest {
     private static final String SHOP = "shop.example";
 
     private Desk desk = new Desk(1, 4);
 
-    @Test
-    void aForgottenHostnameComesBackHigherInAnySlot() {
+    @ParameterizedTest(name = "of {0} slots")
+    @ValueSource(ints = {1, 4})
+    void aForgottenHostnameComesBackHigherInAnOldSlotOrANewOne(int slots) {
+        desk = new Desk(1, slots);
         long before = forgetAHostnameThatHasOftenMoved();
 
-        for (int slot = 0; slot < 4; slot++) {
-            assertThat(Binding.decode(slot, desk.bench.body(Binding.key(slot))).orElseThrow())
-                    .as("no writer needs to know of the horizon")
-                    .matches(binding ->
-                            binding.generation() > before || binding.order().floor() >= before);
-        }
         desk.add(SHOP, null);
         assertThat(desk.serving(SHOP).generation()).isGreaterThan(before);
     }
 
     @Test
-    void alsoInASlotThatTheCollectionDidNotCover() {
-        desk = new Desk(1, CatalogHead.MAX_SLOTS);
-        long before = forgetAHostnameThatHasOftenMoved();
-
-        desk.add(SHOP, null);
-
-        assertThat(desk.serving(SHOP).generation()).isGreaterThan(before);
-    }
-
-    @Test
-    void neitherItNorALaterRecoveryOpensTheUnusedSlots() {
+    void unusedSlotsGetNoObject() {
         desk = new Desk(1, 100);
         forgetAHostnameThatHasOftenMoved();
-        assertThat(desk.status().roster().slots()).isOne();
-
-        desk.recover();
-
-        assertThat(desk.status().roster().slots()).isOne();
+        assertThat(desk.bench.keys(Binding.PREFIX)).hasSize(1);
     }
 
     @Test
     void anEdgeThatMissedTheRemovalReachesNoApp() {
         desk.add(SHOP, null);
+        desk.add("www." + SHOP, SHOP);
         desk.startBoxes("a");
         Row row = desk.rows().getFirst();
         long stale = desk.head().version();
@@ -75,7 +59,7 @@ class TombstoneCollectorTest {
     }
 
     @Test
-    void anAppThatHasStateIsKept() {
+    void anAppIsKeptUntilItIsDeletedWithStateOrWithout() {
         desk.add(Desk.numbered("a", 8));
         desk.add("alias.example", "a1.example");
         desk.startBoxes("a");
@@ -83,8 +67,9 @@ class TombstoneCollectorTest {
         desk.commit("a1.example", "posts");
         desk.remove("a0.example", "a4.example", "alias.example");
 
-        assertThat(collect()).isEqualTo(new Collected(2, 1));
+        assertThat(collect()).isEqualTo(new Collected(1, 2));
 
+        assertThatThrownBy(() -> desk.add("a4.example", null)).hasMessageContaining("keeps its state");
         assertThatThrownBy(() -> desk.add("a0.example", null)).hasMessageContaining("keeps its state");
         desk.add("a0.example", "a0.example");
         assertThat(desk.state("a0.example")).isEqualTo("orders");
@@ -95,6 +80,7 @@ class TombstoneCollectorTest {
     void aCollectionThatWasInterruptedIsTakenUpAndHandsNothingOverTwice() {
         desk = new Desk(1, 100);
         desk.add(Desk.numbered("a", 100));
+        Stream.of(1, 2, 99).forEach(n -> desk.add("alias" + n + ".example", "a" + n + ".example"));
         desk.startBoxes("a");
         desk.remove("a1.example", "a99.example");
         Bench.Machine operator = desk.bench.machine("interrupted");
@@ -126,7 +112,9 @@ class TombstoneCollectorTest {
         var follower = new CatalogFollower(edge, () -> {});
         follower.start();
         new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
-        List<Assignment> churn = Desk.numbered("preview", 101_000);
+        List<Assignment> churn = Desk.numbered("preview", 101_000).stream()
+                .map(one -> new Assignment(one.hostname(), SHOP))
+                .toList();
         desk.add(churn);
         desk.remove(churn.stream().map(Assignment::hostname).toArray(String[]::new));
 
@@ -145,7 +133,7 @@ class TombstoneCollectorTest {
             desk.add(SHOP, SHOP);
         }
         long generation = desk.serving(SHOP).generation();
-        desk.remove(SHOP);
+        desk.bench.await(desk.changes.deleteApp(SHOP));
         assertThat(collect()).isEqualTo(new Collected(1, 0));
         return generation;
     }

@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,8 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 10 for a name that passes between a wildcard and its exact entry. */
 class WildcardsTest {
@@ -32,6 +35,26 @@ class WildcardsTest {
             desk.remove("old.test");
             desk.add("old.test", "old");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"*.com", "*.co.uk", "*.xn--p1ai", "*.anything.ck"})
+    void noWildcardCoversEverybodysDomains(String wildcard) {
+        assertThatThrownBy(() -> desk.add(wildcard, "greedy")).hasMessageContaining("public suffix");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"*.shop.co.uk", "*.github.io", "*.localhost", "*.internal", "*.a_b.com"})
+    void aWildcardMayCoverWhatOneOwnerHas(String wildcard) {
+        assertThat(desk.add(wildcard, null).added()).isOne();
+    }
+
+    @Test
+    void anUnderscoreDoesNotStumbleIntoAWildcardsApp() {
+        desk.add("*.blog.example", null);
+
+        assertThatThrownBy(() -> desk.add("_.blog.example", null)).hasMessageContaining("--app");
+        assertThat(desk.add("_.blog.example", "other").added()).isOne();
     }
 
     @Test

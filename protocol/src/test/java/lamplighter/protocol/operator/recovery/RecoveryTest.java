@@ -9,10 +9,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.protocol.Bench;
 import lamplighter.protocol.Desk;
+import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.roster.RosterHead;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +38,7 @@ class RecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cluster", "roster", "beats/a", "apps/5", "catalog/pages/"})
+    @ValueSource(strings = {"cluster", "roster", "beats/a", "apps/5", "catalog/pages/", "catalog/head"})
     void oneObjectDeletedAndThenCorruptLosesNothingElse(String prefix) {
         List<Row> before = desk.rows();
         for (Consumer<String> damage : List.<Consumer<String>>of(bench::erase, key -> bench.store(key, GARBAGE))) {
@@ -51,6 +56,70 @@ class RecoveryTest {
                             .map(row -> row.with(row.status(), 0))
                             .toList());
         }
+    }
+
+    @Test
+    void aLostHeadLosesNoChangeThatWasConfirmed() {
+        desk.remove("a1.example");
+        desk.replace("a2.example", "other");
+        var added = desk.changes.add(Desk.numbered("last", 1), false, Progress.NONE);
+        var _ = added.thenRun(() -> bench.erase(CatalogHead.KEY));
+        bench.await(added);
+
+        assertThat(desk.recover().losses()).isEmpty();
+        bench.erase(CatalogHead.KEY);
+        assertThat(desk.recover().losses()).isEmpty();
+
+        assertThat(desk.rows())
+                .hasSize(700)
+                .extracting(row -> row.hostname() + " " + row.app())
+                .contains("last0.example last0.example", "a2.example other")
+                .doesNotContain("a1.example a1.example");
+    }
+
+    @Test
+    void aChangeThatIsRepeatedAfterAnInterruptionIsAsSafeAsAnyOther() {
+        Bench.Machine interrupted = bench.machine("interrupted");
+        long before = desk.head().version();
+        var _ = new HostChanges(interrupted.context()).add(Desk.numbered("last", 1), false, Progress.NONE);
+        bench.runUntil(() -> desk.head().version() > before);
+        interrupted.kill();
+        assertThat(desk.add(Desk.numbered("last", 1)).unchanged()).isOne();
+
+        bench.erase(CatalogHead.KEY);
+        desk.recover();
+
+        assertThat(desk.rows()).hasSize(701);
+    }
+
+    @Test
+    void aHeadThatAloneWentBackIsBroughtForward() {
+        byte[] older = bench.body(CatalogHead.KEY);
+        desk.add("last.example", null);
+        bench.store(CatalogHead.KEY, older);
+
+        assertThat(desk.recover().hostnames()).isEqualTo(701);
+    }
+
+    @Test
+    void initDoesNotPaperOverALostHead() {
+        bench.erase(CatalogHead.KEY);
+        bench.erase(Cluster.KEY);
+
+        assertThatThrownBy(() -> bench.await(Init.run(desk.context, 16))).hasMessageContaining("lamplighter recover");
+        assertThat(desk.recover().hostnames()).isEqualTo(700);
+    }
+
+    @Test
+    void aLostRosterLosesNeitherSettingsNorDrains() {
+        bench.await(ClusterSettings.set(desk.context, settings -> settings.withBudget(900)));
+        bench.await(Draining.drain(desk.context, "b", Duration.ofMinutes(1), Progress.NONE));
+        bench.erase(RosterHead.KEY);
+
+        assertThat(desk.recover().losses()).isEmpty();
+
+        assertThat(desk.status().roster().settings().budget()).isEqualTo(900);
+        assertThat(desk.status().roster().drained()).containsExactly("b");
     }
 
     @Test

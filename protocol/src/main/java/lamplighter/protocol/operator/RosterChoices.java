@@ -1,0 +1,22 @@
+package lamplighter.protocol.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.SortedSet;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterHead;
+
+/** What operators have chosen, and the roster holds, as of that epoch. The rest of a roster can be found out again. */
+public record RosterChoices(long epoch, Settings settings, SortedSet<String> drained) {
+    public static final String KEY = RosterHead.SNAPSHOTS + "choices";
+
+    public RosterChoices {
+        requireNonNull(settings);
+        requireNonNull(drained);
+    }
+
+    public static RosterChoices of(Roster roster) {
+        return new RosterChoices(roster.epoch(), roster.settings(), roster.drained());
+    }
+}
