@@ -23,6 +23,8 @@ final class Chain implements AutoCloseable {
     static final Identity EDGE = Identity.generate();
     static final Identity BOX = Identity.generate();
     private static final Duration LONG = Duration.ofMinutes(1);
+    private static final Limits BOX_LIMITS =
+            new Limits(100, 300, Limits.BOX.headerBytes(), Long.MAX_VALUE, LONG, LONG, LONG, LONG, LONG, LONG);
 
     private final EventLoopGroup group = EventLoops.create("test", 1);
     private final ServerSocket appPort = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -42,7 +44,7 @@ final class Chain implements AutoCloseable {
 
     Chain(Limits edgeLimits) throws IOException {
         appPort.setSoTimeout(30_000);
-        boxRelay = Relay.toApps(group, limits(100, Long.MAX_VALUE, LONG), exchange -> onBox.handle(exchange));
+        boxRelay = Relay.toApps(group, BOX_LIMITS, exchange -> onBox.handle(exchange));
         var port = new BoxPort(BOX, boxRelay, Runnable::run, (key, verdict) -> isEdge.accept(key, verdict), _ -> {
             throw new AssertionError("no link was opened");
         });

@@ -105,6 +105,11 @@ public final class RawClient implements AutoCloseable {
         return line.toString(ISO_8859_1).stripTrailing();
     }
 
+    public void reset() throws IOException {
+        socket.setSoLinger(true, 0);
+        socket.close();
+    }
+
     @Override
     public void close() throws IOException {
         socket.close();

@@ -1,20 +1,28 @@
 package lamplighter.transport;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+import static java.time.temporal.ChronoUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.net.SocketException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import lamplighter.transport.http.Envelope;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a client and an app see of each other, through both relays. */
 class RelayTest {
     static final String GET = "GET / HTTP/1.1\nHost: shop.example\n\n";
-    static final String OK = "HTTP/1.1 200 OK\nContent-Length: 2\n\nok";
+    static final String KEPT = "Keep-Alive: timeout=600\n";
+    static final String OK = "HTTP/1.1 200 OK\n" + KEPT + "Content-Length: 2\n\nok";
 
     @AutoClose
     final Chain chain = new Chain();
@@ -40,12 +48,12 @@ class RelayTest {
         try (var app = chain.accept()) {
             var seen = app.read();
             assertThat(seen.line()).isEqualTo("POST /a?b=c HTTP/1.1");
-            assertThat(seen.headers()).containsOnlyKeys("Host", "X-Kept", "Content-Length");
+            assertThat(seen.headers()).containsOnlyKeys("Host", "X-Kept", "Content-Length", "Via");
             assertThat(seen.body()).isEqualTo("hello");
-            app.send("HTTP/1.1 201 Created\nConnection: X-Inner\nX-Inner: 1\nContent-Length: 2\n\nhi");
+            app.send("HTTP/1.1 201 Created\n" + KEPT + "Connection: X-Inner\nX-Inner: 1\nContent-Length: 2\n\nhi");
             var reply = client.read();
             assertThat(reply.status()).isEqualTo(201);
-            assertThat(reply.headers()).containsOnlyKeys("Content-Length");
+            assertThat(reply.headers()).containsOnlyKeys("Content-Length", "Date");
 
             client.send(GET);
             assertThat(app.read().line()).isEqualTo("GET / HTTP/1.1");
@@ -67,7 +75,7 @@ class RelayTest {
         };
         client.send("GET / HTTP/1.1\nHost: a\nLamplighter-Route: 1 1 1 other\nlamplighter_x: 1\n\n");
         try (var app = chain.accept()) {
-            assertThat(app.read().headers()).containsOnlyKeys("Host");
+            assertThat(app.read().headers()).containsOnlyKeys("Host", "Via");
             app.send("HTTP/1.1 503 No\nLamplighter-Refused: moving\nContent-Length: 4\n\nmine");
             var reply = client.read();
             assertThat(reply.refusal()).isNull();
@@ -81,9 +89,9 @@ class RelayTest {
         client.send("HEAD /1 HTTP/1.1\nHost: a\n\nPUT /2 HTTP/1.1\nHost: a\nContent-Length: 1\n\nx" + GET);
         try (var app = chain.accept()) {
             assertThat(app.read().line()).startsWith("HEAD /1");
-            app.send("HTTP/1.1 200 OK\nContent-Length: 99\n\n");
+            app.send("HTTP/1.1 200 OK\n" + KEPT + "Content-Length: 99\n\n");
             assertThat(app.read().body()).isEqualTo("x");
-            app.send("HTTP/1.1 204 No Content\n\n");
+            app.send("HTTP/1.1 204 No Content\n" + KEPT + "\n");
             app.read();
             app.send(OK);
             assertThat(client.head().headers()).containsEntry("Content-Length", "99");
@@ -125,7 +133,7 @@ class RelayTest {
         try (var app = chain.accept()) {
             app.read();
             app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n2\nok\n0\n\n");
-            assertThat(client.head().headers()).containsOnlyKeys("Connection");
+            assertThat(client.head().headers()).containsOnlyKeys("Connection", "Date");
             assertThat(client.rest()).isEqualTo("ok");
         }
     }
@@ -143,16 +151,42 @@ class RelayTest {
     }
 
     @Test
-    void continueComesOnceTheAppIsConnected() throws IOException {
-        client.send("PUT / HTTP/1.1\nHost: a\nExpect: 100-continue\nContent-Length: 2\n\n");
+    void anOldClientSeesThatAReplyWasCutShort() throws IOException {
+        client.send("GET / HTTP/1.0\nHost: a\n\n");
         try (var app = chain.accept()) {
-            assertThat(client.head().status()).isEqualTo(100);
-            client.send("hi");
+            assertThat(app.read().headers()).containsEntry("Via", "1.0 lamplighter");
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n2\nok\n");
+            client.head();
+            assertThat(client.bytes(2)).isEqualTo("ok");
+        }
+        assertThatThrownBy(client::rest).isInstanceOf(SocketException.class);
+    }
+
+    @Test
+    void viaIsAppendedAndAnAppsOwnDateIsKept() throws IOException {
+        client.send("GET / HTTP/1.1\nHost: a\nVia: 1.1 Caddy\n\n");
+        try (var app = chain.accept()) {
+            assertThat(app.read().headers()).containsEntry("Via", "1.1 Caddy, 1.1 lamplighter");
+            app.send("HTTP/1.1 204 Done\nDate: Sun, 06 Nov 1994 08:49:37 GMT\n\n");
+            assertThat(client.read().headers()).containsEntry("Date", "Sun, 06 Nov 1994 08:49:37 GMT");
+        }
+        String date = client.send("nonsense\n\n").read().headers().get("Date");
+        assertThat(RFC_1123_DATE_TIME.parse(date, Instant::from)).isCloseTo(Instant.now(), within(1, MINUTES));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET http://b/c?d HTTP/1.1|Host: a, GET /c?d HTTP/1.1, b",
+        "GET HTTPS://b:8443?d HTTP/1.1|Host: b, GET /?d HTTP/1.1, b:8443",
+        "GET http://b HTTP/1.0, GET / HTTP/1.1, b",
+        "OPTIONS http://b HTTP/1.1|Host: b, OPTIONS * HTTP/1.1, b"
+    })
+    void anAbsoluteTargetNamesTheHost(String head, String line, String host) throws IOException {
+        client.send(head.replace('|', '\n') + "\n\n");
+        try (var app = chain.accept()) {
             var seen = app.read();
-            assertThat(seen.headers()).doesNotContainKey("Expect");
-            assertThat(seen.body()).isEqualTo("hi");
-            app.send(OK);
-            assertThat(client.read().status()).isEqualTo(200);
+            assertThat(seen.line()).isEqualTo(line);
+            assertThat(seen.headers()).containsEntry("Host", host);
         }
     }
 

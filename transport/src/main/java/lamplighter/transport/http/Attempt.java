@@ -45,6 +45,7 @@ final class Attempt {
     private @Nullable Outbound outbound;
     private String refusal = "";
     private boolean reusable;
+    private boolean resetEndsReply;
 
     Attempt(Exchange exchange, Upload upload, Reply reply, Loop loop, Upstream upstream, long now) {
         this.exchange = exchange;
@@ -72,6 +73,10 @@ final class Attempt {
         return upstream;
     }
 
+    String app() {
+        return exchange.app();
+    }
+
     /** A request that has been held can wait a little longer for a busy connection, which spares a handshake. */
     long patienceLeft(long now) {
         return patientUntil - now;
@@ -79,6 +84,10 @@ final class Attempt {
 
     boolean mayHaveReachedApp() {
         return state != State.CONNECTING && state != State.REFUSED;
+    }
+
+    boolean isUnsent() {
+        return state == State.CONNECTING;
     }
 
     void received(Object piece) {
@@ -89,17 +98,22 @@ final class Attempt {
         } else if (piece instanceof HttpResponse head) {
             receivedHead(head);
         } else if (state == State.REPLYING && piece instanceof LastHttpContent last) {
+            if (outbound != null && outbound.isBroken() && !outbound.isOpen() && !resetEndsReply) {
+                last.release(); // The decoder takes a reset for the end of a body that states no length.
+                fail("the connection broke");
+                return;
+            }
             if (!last.trailingHeaders().isEmpty()) {
                 Headers.dropOurs(last.trailingHeaders());
             }
-            release();
+            release(true);
             reply.send(last);
         } else if (state == State.REPLYING || (state == State.TUNNEL && piece instanceof ByteBuf)) {
             reply.send(piece);
         } else {
             ReferenceCountUtil.release(piece);
             if (state == State.REFUSED && piece instanceof LastHttpContent) {
-                release();
+                release(true);
                 exchange.refused(refusal);
             }
         }
@@ -111,7 +125,8 @@ final class Attempt {
             fail("the reply was malformed");
             return;
         }
-        reusable = HttpUtil.isKeepAlive(head);
+        exchange.replied();
+        reusable = HttpUtil.isKeepAlive(head) && (upstream.isBox() || appKeepsConnection(head));
         // An app's request is committed once it is sent, so only a box is ever believed here.
         String reason = upload.isCommitted() ? null : Answers.refusalIn(head);
         if (reason != null) {
@@ -125,25 +140,45 @@ final class Attempt {
         }
         if (switching) {
             state = State.TUNNEL;
-            exchange.commit();
+            upload.commit();
             if (outbound != null) {
                 outbound.becomeTunnel();
             }
             reply.send(head);
         } else if (head.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
             state = State.INTERIM;
-            exchange.commit();
-            if (head.status().code() != CONTINUE.code()) {
+            upload.commit();
+            if (head.status().code() == CONTINUE.code()) {
+                exchange.askForBody();
+            } else {
                 var interim = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, head.status());
                 interim.headers().set(head.headers());
                 reply.send(interim);
             }
         } else {
             state = State.REPLYING;
+            // An app that turns an upload down and closes with the body unread causes a reset.
+            resetEndsReply = !upload.isEmpty() && head.status().code() >= 300;
             upload.commit();
             reply.send(head);
             exchange.updateFlow();
         }
+    }
+
+    /**
+     * Some servers close after a reply without saying so, and others leave an unread body to be taken for the next
+     * request. Neither may cost a request, and none is sent twice, so an app's connection is reused only on its promise.
+     * Where each new connection has to be checked, HTTP's default is taken for one, unless there was a body.
+     */
+    private boolean appKeepsConnection(HttpResponse head) {
+        return Headers.promisesToKeep(head.headers(), loop.limits().upstreamIdle())
+                || (upstream.check() != null && upload.isEmpty());
+    }
+
+    /** The upstream takes no more of the body, which is discarded from here on. Its reply may still be read. */
+    void stoppedListening() {
+        upload.stopSending();
+        exchange.updateFlow();
     }
 
     void receivedAllForNow() {
@@ -158,7 +193,7 @@ final class Attempt {
 
     /** Takes ownership of bytes that the client sent into the tunnel. */
     void tunnel(ByteBuf bytes) {
-        if (outbound != null) {
+        if (outbound != null && !outbound.isBroken()) {
             outbound.write(bytes);
         } else {
             bytes.release();
@@ -184,28 +219,35 @@ final class Attempt {
         switch (was) {
             case CONNECTING -> exchange.unreachable(why);
             case REFUSED -> exchange.refused(refusal);
-            case SENT, INTERIM, REPLYING -> exchange.broken(why);
+            case SENT -> exchange.lost(why);
+            case INTERIM, REPLYING -> exchange.broken(why);
             case TUNNEL -> reply.send(LastHttpContent.EMPTY_LAST_CONTENT);
             case OVER -> {}
         }
     }
 
     void cancel() {
-        reusable = false;
-        release();
+        release(false);
     }
 
-    private void release() {
+    private void release(boolean replied) {
+        if (state == State.OVER) {
+            return;
+        }
         state = State.OVER;
         upload.stopSending();
         Outbound connection = outbound;
         outbound = null;
-        if (connection != null && reusable && upload.hasEnded() && connection.isOpen()) {
-            loop.acquirer().giveBack(connection);
-        } else if (connection != null) {
+        loop.acquirer().forget(this);
+        if (connection == null) {
+            return;
+        }
+        if (!replied) {
             connection.close();
+        } else if (reusable && upload.hasEnded() && connection.isClean()) {
+            loop.acquirer().giveBack(connection);
         } else {
-            loop.acquirer().forget(this);
+            connection.retire();
         }
     }
 }

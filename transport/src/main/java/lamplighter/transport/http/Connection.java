@@ -2,6 +2,7 @@ package lamplighter.transport.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 
 /** Either side of a relay. It writes, flushes and changes its reading with as few system calls as it can. */
 abstract sealed class Connection extends ChannelInboundHandlerAdapter permits Inbound, Outbound {
@@ -21,6 +22,13 @@ abstract sealed class Connection extends ChannelInboundHandlerAdapter permits In
         if (unflushed) {
             unflushed = false;
             channel.flush();
+        }
+    }
+
+    /** Whether closing sends a reset, also when the process dies. */
+    final void resetOnClose(boolean reset) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
         }
     }
 

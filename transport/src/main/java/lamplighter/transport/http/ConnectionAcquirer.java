@@ -1,7 +1,9 @@
 package lamplighter.transport.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.util.concurrent.Future;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,34 +16,58 @@ import java.util.Map;
  * and the delay of those would start more. So attempts that are {@linkplain Attempt#patienceLeft patient} share the
  * connections that there are, and otherwise dials start two at a time and double while attempts still wait. At the
  * loop's share of descriptors, a dial takes the place of the longest idle connection, or waits its turn for one.
+ *
+ * <p>A dial belongs to no attempt, so its failure fails them only if nothing else can serve them.
  */
 final class ConnectionAcquirer {
     private static final int FIRST_DIALS = 2;
     private static final int MOST_DIALS = 16;
     private static final int PATIENT_PER_CONNECTION = 16;
+    /** Failed rounds of dials, with no attempt served between them, after which open connections are not waited for. */
+    private static final int MOST_FAILURES = 4;
 
+    private static final Duration REDIAL_PAUSE = Duration.ofMillis(100);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
+    /** A full listen queue drops the SYN, which the kernel would repeat only after a second. It doubles on each miss. */
+    private static final Duration FIRST_APP_CONNECT_TIMEOUT = Duration.ofMillis(25);
+
+    /** The attempts that wait for one upstream, and the dials made for them. */
     private static final class Line {
         final LinkedHashSet<Attempt> waiting = new LinkedHashSet<>();
         int dialing;
         int mayDial = FIRST_DIALS;
+        int failures;
+        boolean pausing;
         boolean reminded;
+
+        void serveNext(Outbound outbound) {
+            failures = 0;
+            waiting.removeFirst().send(outbound);
+        }
     }
 
     private final Loop loop;
     private final Pool pool;
     private final Descriptors descriptors;
+    private final SocketQueue queue;
     private final Map<Upstream, Line> lines = new HashMap<>();
     private final LinkedHashSet<Upstream> awaitingRoom = new LinkedHashSet<>();
     private final Map<Upstream, Integer> connections = new HashMap<>();
     private int sockets;
+    private boolean sharingSoon;
 
     ConnectionAcquirer(Loop loop, Pool pool, Descriptors descriptors) {
         this.loop = loop;
         this.pool = pool;
         this.descriptors = descriptors;
+        queue = new SocketQueue(new Shares(Loop.SHARE_FACTOR, descriptors::upstreamPerLoop), this::connect);
     }
 
     void borrow(Attempt attempt) {
+        queue.enter(attempt);
+    }
+
+    private void connect(Attempt attempt) {
         Line line = lines.get(attempt.upstream());
         Outbound idle =
                 line == null || line.waiting.isEmpty() ? pool.take(attempt.upstream(), System.nanoTime()) : null;
@@ -53,11 +79,14 @@ final class ConnectionAcquirer {
         }
     }
 
+    /** The attempt is over, whether or not it got a connection. */
     void forget(Attempt attempt) {
         Line line = lines.get(attempt.upstream());
         if (line != null) {
             line.waiting.remove(attempt);
         }
+        queue.leave(attempt);
+        shareRoomSoon();
     }
 
     void giveBack(Outbound outbound) {
@@ -78,15 +107,18 @@ final class ConnectionAcquirer {
         return true;
     }
 
-    /** Lets the upstreams that found no room dial, first come first served. */
+    /** Serves those that found no room: attempts over their share, then upstreams that could not dial. */
     void shareRoom() {
+        sharingSoon = false;
+        queue.advance();
         for (int turns = awaitingRoom.size(); turns > 0 && !awaitingRoom.isEmpty() && makeRoom(1); turns--) {
             serve(awaitingRoom.removeFirst());
         }
     }
 
     private void shareRoomSoon() {
-        if (!awaitingRoom.isEmpty()) {
+        if (!sharingSoon && !(awaitingRoom.isEmpty() && queue.isEmpty())) {
+            sharingSoon = true;
             loop.execute(this::shareRoom);
         }
     }
@@ -98,21 +130,27 @@ final class ConnectionAcquirer {
         }
         Outbound idle;
         while (!line.waiting.isEmpty() && (idle = pool.take(upstream, System.nanoTime())) != null) {
-            line.waiting.removeFirst().send(idle);
+            line.serveNext(idle);
         }
-        while (line.dialing < Math.min(line.mayDial, dialsWanted(upstream, line))) {
+        while (!line.pausing && line.dialing < Math.min(line.mayDial, dialsWanted(upstream, line))) {
             if (!makeRoom(1)) {
                 awaitingRoom.add(upstream);
                 break;
             }
             line.dialing++;
-            Future<Channel> dial = loop.dial(upstream);
+            Future<Channel> dial = loop.dial(upstream, connectTimeout(upstream, line));
             count(1);
             dial.addListener(_ -> dialled(upstream, line, dial));
         }
         if (line.dialing == 0 && line.waiting.isEmpty()) {
             lines.remove(upstream, line);
         }
+    }
+
+    private static Duration connectTimeout(Upstream upstream, Line line) {
+        return upstream.isBox()
+                ? CONNECT_TIMEOUT
+                : FIRST_APP_CONNECT_TIMEOUT.multipliedBy(1L << Math.min(line.failures, MOST_FAILURES));
     }
 
     private int dialsWanted(Upstream upstream, Line line) {
@@ -132,25 +170,48 @@ final class ConnectionAcquirer {
 
     private void dialled(Upstream upstream, Line line, Future<Channel> dial) {
         line.dialing--;
+        loop.handler().dialled(upstream, dial.isSuccess());
         if (dial.isSuccess()) {
-            connections.merge(upstream, 1, Integer::sum);
-            var _ = dial.getNow().closeFuture().addListener(_ -> {
-                connections.computeIfPresent(upstream, (_, open) -> open == 1 ? null : open - 1);
-                closed();
-            });
-            line.mayDial = Math.min(MOST_DIALS, line.mayDial + 1);
-            var outbound = new Outbound(dial.getNow(), upstream, pool, loop.limits());
-            if (line.waiting.isEmpty()) {
-                giveBack(outbound);
-            } else {
-                line.waiting.removeFirst().send(outbound);
-            }
+            connected(upstream, line, dial.getNow());
         } else {
             closed();
-            List.copyOf(line.waiting)
-                    .forEach(attempt -> attempt.fail(String.valueOf(dial.cause().getMessage())));
+            failed(upstream, line, dial.cause());
         }
         serve(upstream);
+    }
+
+    private void connected(Upstream upstream, Line line, Channel channel) {
+        connections.merge(upstream, 1, Integer::sum);
+        var _ = channel.closeFuture().addListener(_ -> {
+            connections.computeIfPresent(upstream, (_, open) -> open == 1 ? null : open - 1);
+            closed();
+        });
+        line.mayDial = Math.min(MOST_DIALS, line.mayDial + 1);
+        var outbound = new Outbound(channel, upstream, pool, loop.limits());
+        if (line.waiting.isEmpty()) {
+            giveBack(outbound);
+        } else {
+            line.serveNext(outbound);
+        }
+    }
+
+    private void failed(Upstream upstream, Line line, Throwable cause) {
+        line.mayDial = 1;
+        if (line.dialing == 0) {
+            line.failures++;
+        }
+        if (!upstream.isBox() && cause instanceof ConnectTimeoutException) {
+            return; // The app listens, and its queue is full.
+        }
+        if (upstream.isBox() && connections.containsKey(upstream) && line.failures < MOST_FAILURES) {
+            line.pausing = true;
+            loop.after(REDIAL_PAUSE.toNanos(), () -> {
+                line.pausing = false;
+                serve(upstream);
+            });
+            return;
+        }
+        List.copyOf(line.waiting).forEach(attempt -> attempt.fail(String.valueOf(cause.getMessage())));
     }
 
     private void closed() {

@@ -46,6 +46,10 @@ final class Descriptors {
         return Math.max(1, (int) (UPSTREAMS_SHARE * (limits.sockets() - incoming()) / loops));
     }
 
+    int incomingPerLoop() {
+        return Math.ceilDiv(limits.connections(), loops);
+    }
+
     boolean isOverloaded() {
         return excess() > 0;
     }

@@ -1,6 +1,7 @@
 package lamplighter.transport.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
+import static io.netty.handler.codec.http.HttpHeaderNames.VIA;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
@@ -12,13 +13,16 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,14 @@ import org.jspecify.annotations.Nullable;
  * but {@link #eventLoop} on that event loop. Once the exchange has ended, the calls that act on it do nothing.
  */
 public final class Exchange {
+    /** From an edge to a box: the expectation is the client's own, so it is the app's to answer. */
+    private static final AsciiString CLIENT_EXPECTS = AsciiString.cached("lamplighter-client-expects");
+    /** An HTTP/1.0 server never asks for the body, and a client may wait for ever. */
+    private static final Duration CONTINUE_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final AsciiString VIA_1_0 = AsciiString.cached("1.0 lamplighter");
+    private static final AsciiString VIA_1_1 = AsciiString.cached("1.1 lamplighter");
+
     private final Inbound inbound;
     private final Loop loop;
     private final HttpRequest request;
@@ -33,7 +45,12 @@ public final class Exchange {
     private final Reply reply;
     private final boolean upgrade;
     private final @Nullable Envelope envelope;
+    private final @Nullable WebSocketFrames clientsFrames;
+    private final boolean appContinues;
+    private String app;
+    private Shares.@Nullable Place place;
     private boolean owesContinue;
+    private boolean wasLost;
     private Observer observer = Observer.NONE;
     private @Nullable Attempt attempt;
     private boolean open = true;
@@ -48,11 +65,20 @@ public final class Exchange {
         reply = new Reply(this, inbound, request);
         owesContinue = HttpUtil.is100ContinueExpected(request);
         upgrade = Headers.upgradesToWebSocket(request.headers())
-                && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+                && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                && upload.isEmpty();
+        clientsFrames = upgrade ? new WebSocketFrames() : null;
+        appContinues = owesContinue && loop.isOnBox() && request.headers().contains(CLIENT_EXPECTS);
         envelope = loop.isOnBox() ? Envelope.of(request.headers()) : null;
+        app = envelope == null ? "" : envelope.app();
         Headers.dropHopByHop(request.headers());
-        Headers.dropOurs(request.headers());
-        request.headers().remove(EXPECT);
+        Headers.dropOursFromRequest(request.headers());
+        if (!appContinues) {
+            request.headers().remove(EXPECT);
+        }
+        if (!loop.isOnBox()) {
+            request.headers().add(VIA, request.protocolVersion().equals(HttpVersion.HTTP_1_0) ? VIA_1_0 : VIA_1_1);
+        }
         request.setProtocolVersion(HttpVersion.HTTP_1_1);
         if (upgrade) {
             Headers.upgradeToWebSocket(request.headers());
@@ -86,17 +112,57 @@ public final class Exchange {
         observer = replacement;
     }
 
+    /** Whether a try that is under way, or was lost, may have shown the request to an app. */
+    public boolean hasReachedApp() {
+        return wasLost || upload.isCommitted() || (attempt != null && attempt.mayHaveReachedApp());
+    }
+
+    /** Whether the request may be forwarded again after it was {@linkplain Observer#lost lost}: a plain GET or HEAD. */
+    public boolean isRepeatable() {
+        return (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD))
+                && upload.isEmpty()
+                && !upload.isCommitted();
+    }
+
+    /**
+     * On an edge: charges the client's connection to a box and an app until the exchange ends. False if either has its
+     * {@linkplain Shares share}. A request that has a place keeps it.
+     */
+    public boolean takePlace(String box, String forApp) {
+        if (open) {
+            place = place == null ? loop.places().take(box, forApp) : place.movedTo(box, forApp);
+            if (place == null) {
+                reply.closeAfterwards(); // Or it would go on occupying the connection.
+            }
+        }
+        return place != null;
+    }
+
+    /** On an edge: sends the request to a box in this envelope, or refuses it if it gets no {@link #takePlace place}. */
+    public void forward(Upstream box, Envelope route) {
+        app = route.app();
+        if (takePlace(box.id(), app)) {
+            route.writeTo(request.headers());
+            forward(box);
+        } else {
+            refuse(SERVICE_UNAVAILABLE, Answers.OVERLOADED, "The app or its box has too many requests open.");
+        }
+    }
+
     /** Sends the request upstream. It may be called again only from {@link Observer#refused} or after. */
     public void forward(Upstream upstream) {
         if (!open) {
             return;
         }
-        if (attempt != null) {
+        if (attempt != null || (wasLost && !isRepeatable())) {
             throw new IllegalStateException("a request that may have reached an app is never sent again");
         }
         // A body too large to keep waits for the box's 100, which says that it will not be refused.
         if (upstream.isBox() && (owesContinue || !upload.isSmall())) {
             request.headers().set(EXPECT, HttpHeaderValues.CONTINUE);
+            if (owesContinue) {
+                request.headers().setInt(CLIENT_EXPECTS, 1);
+            }
         }
         progressed();
         attempt = new Attempt(this, upload, reply, loop, upstream, progressedAt);
@@ -111,7 +177,7 @@ public final class Exchange {
 
     /** Says that no app saw the request. If one may have, the answer is 502 instead. */
     public void refuse(HttpResponseStatus status, String reason, String detail) {
-        if (upload.isCommitted() || (attempt != null && attempt.mayHaveReachedApp())) {
+        if (hasReachedApp()) {
             fail(status.code() < 500 ? status : BAD_GATEWAY, detail);
         } else if (open) {
             loop.handler().tally().refused(reason);
@@ -124,6 +190,22 @@ public final class Exchange {
         if (open) {
             loop.handler().tally().failed(status);
             answer(Answers.text(status, detail));
+        }
+    }
+
+    /**
+     * Ends a stream so that its client opens it again. An event stream ends at once. A WebSocket gets a close frame with
+     * code 1012, and its app one with 1001, once the frame on its way to the client has passed; {@link #fail} it if that
+     * takes too long. False, and nothing is done, if the reply has not begun or is no such stream.
+     */
+    public boolean goAway() {
+        return open && reply.goAway();
+    }
+
+    void closeAppsWebSocket() {
+        if (attempt != null && clientsFrames != null && clientsFrames.canClose()) {
+            attempt.tunnel(WebSocketFrames.closeForApp());
+            attempt.flush();
         }
     }
 
@@ -147,18 +229,24 @@ public final class Exchange {
 
     void received(HttpContent piece) {
         progressed();
-        long total = upload.receivedBytes() + piece.content().readableBytes();
-        if (piece.decoderResult().isFailure() || total > loop.limits().bodyBytes()) {
+        int bytes = piece.content().readableBytes();
+        boolean last = piece instanceof LastHttpContent;
+        boolean malformed = piece.decoderResult().isFailure() || !upload.fits(bytes, last);
+        if (malformed || upload.receivedBytes() + bytes > loop.limits().bodyBytes()) {
             piece.release();
-            reject(piece.decoderResult().isFailure() ? Rejection.BAD_BODY : Rejection.LARGE_BODY);
+            reject(malformed ? Rejection.BAD_BODY : Rejection.LARGE_BODY);
             return;
         }
-        upload.add(piece.content(), piece instanceof LastHttpContent);
+        upload.add(piece.content(), last);
+        if (appContinues && owesContinue && upload.isCommitted()) {
+            askForBody(); // The client has stopped waiting, and the edge holds the rest back until it hears.
+        }
     }
 
     void receivedInTunnel(ByteBuf bytes) {
         progressed();
-        if (attempt != null) {
+        if (attempt != null && clientsFrames != null) {
+            clientsFrames.follow(bytes, false);
             attempt.tunnel(bytes);
         } else {
             bytes.release();
@@ -179,15 +267,19 @@ public final class Exchange {
 
     void sent() {
         if (attempt != null && !attempt.upstream().isBox()) {
-            commit();
+            upload.commit();
+            if (appContinues && upload.receivedBytes() == 0) {
+                loop.after(CONTINUE_TIMEOUT.toNanos(), this::askForBody);
+            } else {
+                askForBody();
+            }
         }
         inbound.flushUpstreamSoon();
     }
 
-    /** An app has the request, so the rest of the body may flow. */
-    void commit() {
-        upload.commit();
-        if (owesContinue) {
+    /** An app has the request and wants the rest of the body. */
+    void askForBody() {
+        if (owesContinue && !reply.hasBegun()) {
             owesContinue = false;
             reply.sendUnchecked(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
@@ -202,6 +294,20 @@ public final class Exchange {
     void unreachable(String why) {
         attempt = null;
         observer.unreachable(this, why);
+    }
+
+    void lost(String why) {
+        attempt = null;
+        wasLost = true;
+        observer.lost(this, why);
+    }
+
+    void recall(Upstream suspect) {
+        if (attempt != null && attempt.isUnsent() && attempt.upstream().equals(suspect)) {
+            attempt.cancel();
+            attempt = null;
+            observer.recalled(this);
+        }
     }
 
     void broken(String why) {
@@ -258,6 +364,14 @@ public final class Exchange {
         return receivedAt;
     }
 
+    String app() {
+        return app;
+    }
+
+    void replied() {
+        observer.replied();
+    }
+
     boolean isUpgrade() {
         return upgrade;
     }
@@ -275,7 +389,10 @@ public final class Exchange {
         return upload.hasEnded() || (upload.isSmall() && !owesContinue);
     }
 
-    void replied(boolean keepAlive) {
+    void finished(boolean keepAlive) {
+        if (!upload.hasEnded()) {
+            inbound.lingerForUpload();
+        }
         end();
         inbound.replied(keepAlive);
     }
@@ -288,6 +405,10 @@ public final class Exchange {
             }
             upload.commit();
             reply.dropHeld();
+            if (place != null) {
+                place.release();
+                place = null;
+            }
             observer.ended();
         }
     }

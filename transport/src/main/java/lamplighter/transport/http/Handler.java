@@ -6,6 +6,9 @@ public interface Handler {
     /** A well-formed head has arrived. Forward or answer the exchange, now or later. */
     void handle(Exchange exchange);
 
+    /** A try at a new connection to the upstream has ended, its handshake included. */
+    default void dialled(Upstream upstream, boolean connected) {}
+
     default AnswerCounter tally() {
         return AnswerCounter.UNSEEN;
     }

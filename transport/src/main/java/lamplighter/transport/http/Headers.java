@@ -14,10 +14,13 @@ import static io.netty.handler.codec.http.HttpHeaderValues.WEBSOCKET;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Which headers stop at this hop. */
 public final class Headers {
@@ -29,6 +32,8 @@ public final class Headers {
             PROXY_AUTHENTICATE,
             PROXY_AUTHORIZATION,
             AsciiString.cached("proxy-connection"));
+
+    private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=([0-9]{1,9})");
 
     private Headers() {}
 
@@ -53,6 +58,33 @@ public final class Headers {
 
     static void dropOurs(HttpHeaders headers) {
         dropIf(headers, name -> startsWith(name, "lamplighter-"));
+    }
+
+    /** Also removes what a CGI-style server could take for the framing: names spelt with '_' for '-'. */
+    static void dropOursFromRequest(HttpHeaders headers) {
+        dropIf(
+                headers,
+                name -> startsWith(name, "lamplighter-")
+                        || isMisspelling(name, CONTENT_LENGTH)
+                        || isMisspelling(name, TRANSFER_ENCODING));
+    }
+
+    private static boolean isMisspelling(CharSequence name, AsciiString proper) {
+        return name.length() == proper.length()
+                && startsWith(name, proper.toString())
+                && !proper.contentEqualsIgnoreCase(name);
+    }
+
+    /** Content-Length, or 0. */
+    static long statedLength(HttpHeaders headers) {
+        String length = headers.get(CONTENT_LENGTH);
+        return length == null ? 0 : Long.parseLong(length);
+    }
+
+    /** Whether Keep-Alive says that an idle connection stays open for longer than this. */
+    static boolean promisesToKeep(HttpHeaders headers, Duration idle) {
+        Matcher timeout = KEEP_ALIVE_TIMEOUT.matcher(headers.get(KEEP_ALIVE, ""));
+        return timeout.find() && Long.parseLong(timeout.group(1)) > idle.toSeconds();
     }
 
     /** Ignores the name's case, and takes its '_' for '-', as CGI-style servers do. The prefix is in lower case. */

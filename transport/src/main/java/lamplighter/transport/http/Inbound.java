@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -36,6 +37,8 @@ final class Inbound extends Connection {
     private static final int MAX_BACKLOG = 256;
     /** How long input is still discarded after the last reply, since a reset could destroy that reply unread. */
     private static final Duration LINGER = Duration.ofSeconds(2);
+    /** The same while an upload keeps coming: many clients read an early reply only once they have sent it all. */
+    private static final Duration UPLOAD_LINGER = Duration.ofSeconds(30);
     /** While draining, a busy client is left time to send one more request, whose reply tells it to reconnect. */
     private static final Duration DRAINING_IDLE = Duration.ofSeconds(1);
 
@@ -50,6 +53,7 @@ final class Inbound extends Connection {
     private boolean closing;
     private boolean lingering;
     private long idleSince = System.nanoTime();
+    private long lingersUntil = idleSince;
 
     Inbound(Channel channel, Loop loop) {
         super(channel);
@@ -68,6 +72,9 @@ final class Inbound extends Connection {
     @Override
     public void channelRead(ChannelHandlerContext context, Object piece) {
         dispatching = true;
+        if (lingering && System.nanoTime() - lingersUntil < 0) {
+            idleSince = System.nanoTime();
+        }
         if (backlog.isEmpty() && (!(piece instanceof HttpRequest) || isReadyForRequest())) {
             dispatch(piece);
         } else if (backlog.size() < MAX_BACKLOG) {
@@ -102,6 +109,7 @@ final class Inbound extends Connection {
         Rejection rejection = Rejection.of(request, loop.limits());
         if (rejection != null) {
             ReferenceCountUtil.release(request);
+            lingerForUpload();
             reject(rejection);
         } else {
             exchange = new Exchange(this, loop, request);
@@ -134,6 +142,18 @@ final class Inbound extends Connection {
 
     void updateReading() {
         setReading(backlog.isEmpty() && (exchange == null || exchange.wantsInput()));
+    }
+
+    void lingerForUpload() {
+        lingersUntil = System.nanoTime() + UPLOAD_LINGER.toNanos();
+    }
+
+    void resetOnCloseUntilFlushed() {
+        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> resetOnClose(false));
+    }
+
+    void date(HttpHeaders reply) {
+        loop.date(reply);
     }
 
     void replied(boolean keepAlive) {
@@ -178,6 +198,7 @@ final class Inbound extends Connection {
 
     private void sayLast(FullHttpResponse response) {
         HttpUtil.setKeepAlive(response, false);
+        date(response.headers());
         write(response);
         closeGently();
     }
@@ -218,10 +239,9 @@ final class Inbound extends Connection {
         Sockets.closeNow(channel);
     }
 
-    void abandon(Upstream gone) {
-        if (exchange != null) {
-            exchange.abandon(gone);
-        }
+    @Nullable
+    Exchange exchange() {
+        return exchange;
     }
 
     void becomeTunnel() {

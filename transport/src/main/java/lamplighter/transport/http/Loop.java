@@ -2,11 +2,14 @@ package lamplighter.transport.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.ConnectException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  * the path of a request takes a lock. One sweep a second enforces every timeout, so no request sets a timer either.
  */
 final class Loop {
+    /** One box may have 2/3 of a relay's places or sockets, and one app 4/7. */
+    static final int SHARE_FACTOR = 2;
+
     private final EventLoop eventLoop;
+    private final Shares places;
+    private final DateHeader date = new DateHeader();
     private final Limits limits;
     private final Handler handler;
     private final @Nullable MutualTls toBoxes;
@@ -35,6 +43,7 @@ final class Loop {
         this.limits = limits;
         this.handler = handler;
         this.toBoxes = toBoxes;
+        places = new Shares(SHARE_FACTOR, () -> Math.max(descriptors.incomingPerLoop(), inbounds.size()));
         pool = new Pool(limits.upstreamIdle());
         acquirer = new ConnectionAcquirer(this, pool, descriptors);
         sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
@@ -51,14 +60,14 @@ final class Loop {
         checkDrained();
     }
 
-    Future<Channel> dial(Upstream upstream) {
+    Future<Channel> dial(Upstream upstream, Duration connectTimeout) {
         String key = upstream.key();
         if ((key == null) != (toBoxes == null)) {
             throw new IllegalArgumentException("an edge forwards only to boxes, and a box only to apps: " + upstream);
         }
         return key == null || toBoxes == null
-                ? checked(Sockets.dial(eventLoop, upstream.address()), upstream.check())
-                : Sockets.dialPinned(eventLoop, upstream.address(), toBoxes, key);
+                ? checked(Sockets.dial(eventLoop, upstream.address(), connectTimeout), upstream.check())
+                : Sockets.dialPinned(eventLoop, upstream.address(), connectTimeout, toBoxes, key);
     }
 
     private Future<Channel> checked(Future<Channel> dial, Upstream.@Nullable Check check) {
@@ -86,8 +95,16 @@ final class Loop {
     void abandon(Upstream upstream) {
         eventLoop.execute(() -> {
             pool.closeAll(upstream);
-            List.copyOf(inbounds).forEach(inbound -> inbound.abandon(upstream));
+            exchanges().forEach(exchange -> exchange.abandon(upstream));
         });
+    }
+
+    void recall(Upstream upstream) {
+        eventLoop.execute(() -> exchanges().forEach(exchange -> exchange.recall(upstream)));
+    }
+
+    private List<Exchange> exchanges() {
+        return inbounds.stream().map(Inbound::exchange).filter(Objects::nonNull).toList();
     }
 
     CompletableFuture<Void> drain() {
@@ -115,6 +132,9 @@ final class Loop {
 
     private void sweep() {
         long now = System.nanoTime();
+        if (draining) {
+            exchanges().stream().filter(Exchange::isUpgrade).forEach(Exchange::goAway);
+        }
         pool.closeStale(now);
         acquirer.shareRoom();
         List.copyOf(inbounds).forEach(inbound -> inbound.checkTimeouts(now));
@@ -127,6 +147,18 @@ final class Loop {
 
     boolean isDraining() {
         return draining;
+    }
+
+    /** The incoming connections that requests occupy. */
+    Shares places() {
+        return places;
+    }
+
+    /** Only an edge's replies reach a client. */
+    void date(HttpHeaders reply) {
+        if (!isOnBox()) {
+            date.addIfMissing(reply);
+        }
     }
 
     ConnectionAcquirer acquirer() {

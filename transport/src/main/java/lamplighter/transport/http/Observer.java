@@ -18,6 +18,9 @@ public interface Observer {
     /** The head of the reply is leaving. */
     default void replying(HttpResponse head) {}
 
+    /** The upstream has sent a head: of a reply, an interim reply or a refusal. */
+    default void replied() {}
+
     /** A box refused the request, so no app saw it. The exchange is waiting again. */
     default void refused(Exchange exchange, String reason) {
         exchange.refuse(HttpResponseStatus.SERVICE_UNAVAILABLE, reason, "The box refused the request.");
@@ -26,6 +29,19 @@ public interface Observer {
     /** No connection was made, so no app saw the request. The exchange is waiting again. */
     default void unreachable(Exchange exchange, String why) {
         exchange.refuse(HttpResponseStatus.SERVICE_UNAVAILABLE, Answers.UNREACHABLE, "The app cannot be reached.");
+    }
+
+    /** {@link Relay#recall} took the request back before any of it was sent. The exchange is waiting again. */
+    default void recalled(Exchange exchange) {
+        unreachable(exchange, "it was recalled");
+    }
+
+    /**
+     * The upstream was lost before it answered, and an app may have seen the request. The exchange is waiting again, but
+     * may be forwarded only if it {@linkplain Exchange#isRepeatable is repeatable}, and any refusal becomes a 502.
+     */
+    default void lost(Exchange exchange, String why) {
+        exchange.broken(why);
     }
 
     /** Called once: the reply was handed to the socket, or the client or the upstream went away. */

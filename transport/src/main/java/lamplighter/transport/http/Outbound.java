@@ -2,39 +2,30 @@ package lamplighter.transport.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestEncoder;
-import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.NotYetConnectedException;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt}. */
 final class Outbound extends Connection {
-    /** A box has checked each header of a reply already. */
-    private static final HttpHeadersFactory UNCHECKED =
-            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
-
     private final Pool pool;
     private final Upstream upstream;
+    private final ReplyDecoder decoder;
     private @Nullable Attempt attempt;
-    private boolean expectsNoBody;
+    private boolean broken;
     private long idleSince;
 
     Outbound(Channel channel, Upstream upstream, Pool pool, Limits limits) {
         super(channel);
         this.upstream = upstream;
         this.pool = pool;
-        var decoder =
-                new HttpResponseDecoder(
-                        upstream.isBox() ? limits.decoding().setHeadersFactory(UNCHECKED) : limits.decoding()) {
-                    @Override
-                    protected boolean isContentAlwaysEmpty(HttpMessage reply) {
-                        return expectsNoBody || super.isContentAlwaysEmpty(reply);
-                    }
-                };
+        decoder = new ReplyDecoder(upstream, limits);
+        // A failed write must not close the socket: the reply that explains it may be waiting there.
+        channel.config().setAutoClose(false);
         channel.pipeline().addLast(new HttpRequestEncoder(), decoder, this);
     }
 
@@ -48,12 +39,13 @@ final class Outbound extends Connection {
 
     void lendTo(Attempt borrower, boolean headRequest) {
         attempt = borrower;
-        expectsNoBody = headRequest;
+        decoder.expectReply(headRequest);
     }
 
     void giveBack(long now) {
         flush();
         attempt = null;
+        decoder.expectNothing();
         idleSince = now;
         setReading(true);
         pool.put(this);
@@ -66,6 +58,24 @@ final class Outbound extends Connection {
 
     boolean isOpen() {
         return channel.isActive();
+    }
+
+    boolean isBroken() {
+        return broken;
+    }
+
+    /** While a reply's last piece is being handled: whether the connection holds nothing but that reply. */
+    boolean isClean() {
+        return isOpen() && !broken && !decoder.hasLeftovers();
+    }
+
+    /** Closes after a whole reply. Only on loopback does Linux reuse the ports that a gentle close leaves waiting. */
+    void retire() {
+        if (channel.remoteAddress() instanceof InetSocketAddress peer
+                && !peer.getAddress().isLoopbackAddress()) {
+            resetOnClose(true);
+        }
+        close();
     }
 
     void close() {
@@ -106,9 +116,14 @@ final class Outbound extends Connection {
         }
     }
 
-    /** Fails the attempt first: on closing, the decoder would take a reset for the end of an unframed body. */
+    /** After an error of the socket, what it has received is still read, and the close follows by itself. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        broken = true;
+        if (attempt != null && (cause instanceof IOException || cause instanceof NotYetConnectedException)) {
+            attempt.stoppedListening();
+            return;
+        }
         if (attempt != null) {
             attempt.fail("the connection broke");
         }

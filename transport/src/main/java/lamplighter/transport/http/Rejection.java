@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import java.util.HexFormat;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ enum Rejection {
     MALFORMED(400, Answers.BAD_REQUEST, "The request is malformed, or its length is ambiguous."),
     BAD_BODY(400, Answers.BAD_REQUEST, "The request's chunked body is malformed."),
     BAD_HOST(400, Answers.BAD_REQUEST, "The request needs exactly one Host header."),
-    BAD_TARGET(400, Answers.BAD_REQUEST, "The target must be a path, or an http URL that agrees with Host."),
+    BAD_TARGET(400, Answers.BAD_REQUEST, "The target must be a path, or an http or https URL."),
     CONNECT(405, Answers.BAD_REQUEST, "CONNECT is not served."),
     EXPECTATION(417, Answers.BAD_REQUEST, "The only expectation understood is 100-continue."),
     VERSION(505, Answers.BAD_REQUEST, "Only HTTP/1.0 and HTTP/1.1 are served."),
@@ -57,60 +56,31 @@ enum Rejection {
         if (request.method().equals(HttpMethod.CONNECT)) {
             return CONNECT;
         }
-        if (!Headers.hasPlainFraming(headers)) {
+        // Netty gives some requests a body that no header states, which the next server would take for a request.
+        long length = Headers.statedLength(headers);
+        if (!Headers.hasPlainFraming(headers) || HttpUtil.getContentLength(request, 0L) != length) {
             return MALFORMED;
         }
-        if (HttpUtil.getContentLength(request, 0L) > limits.bodyBytes()) {
+        if (length > limits.bodyBytes()) {
             return LARGE_BODY;
         }
         if (headers.contains(EXPECT) && !headers.contains(EXPECT, HttpHeaderValues.CONTINUE, true)) {
             return EXPECTATION;
         }
         Iterator<String> hosts = headers.valueStringIterator(HOST);
-        String host = hosts.hasNext() ? hosts.next() : null;
-        if (host == null || hosts.hasNext()) {
+        boolean hasHost = hosts.hasNext() && hosts.next() != null;
+        if (hosts.hasNext() || (!hasHost && version.equals(HttpVersion.HTTP_1_1))) {
             return BAD_HOST;
         }
-        if (!acceptTarget(request, host)) {
+        if (!Target.normalise(request)) {
             return BAD_TARGET;
+        }
+        if (!headers.contains(HOST)) {
+            return BAD_HOST;
         }
         // Escaping can triple a target, and the next server measures the line as it is sent on.
         int lineBytes = request.method().name().length() + request.uri().length() + "  HTTP/1.1".length();
         return lineBytes > limits.lineBytes() ? LONG_LINE : null;
-    }
-
-    private static boolean acceptTarget(HttpRequest request, String host) {
-        String target = request.uri();
-        for (int i = 0; i < target.length(); i++) {
-            if (target.charAt(i) > 0x7f) {
-                request.setUri(percentEncoded(target));
-                return acceptTarget(request, host);
-            }
-        }
-        if (target.startsWith("/") || (target.equals("*") && request.method().equals(HttpMethod.OPTIONS))) {
-            return true;
-        }
-        String origin = "http://" + host;
-        if (!target.regionMatches(true, 0, origin, 0, origin.length())) {
-            return false;
-        }
-        String rest = target.substring(origin.length());
-        request.setUri(rest.startsWith("/") ? rest : "/" + rest);
-        return rest.isEmpty() || rest.startsWith("/") || rest.startsWith("?");
-    }
-
-    /** The decoder gives one character for each byte. Sent on as they are, those above 127 would be mangled. */
-    private static String percentEncoded(String target) {
-        var encoded = new StringBuilder();
-        for (int i = 0; i < target.length(); i++) {
-            char c = target.charAt(i);
-            if (c > 0x7f) {
-                encoded.append('%').append(HexFormat.of().withUpperCase().toHexDigits((byte) c));
-            } else {
-                encoded.append(c);
-            }
-        }
-        return encoded.toString();
     }
 
     HttpResponseStatus status() {

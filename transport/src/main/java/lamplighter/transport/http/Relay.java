@@ -99,9 +99,14 @@ public final class Relay implements AutoCloseable {
         loopOf(channel).add(channel).turnAway(reason);
     }
 
-    /** Closes every connection to the upstream. A request in flight gets 502, or is cut off if its reply has begun. */
+    /** Closes every connection to the upstream. A request in flight is {@linkplain Observer#lost lost}, or cut off. */
     public void abandon(Upstream upstream) {
         loops.values().forEach(loop -> loop.abandon(upstream));
+    }
+
+    /** Gives each request that still waits for a connection to the upstream back to its {@link Observer#recalled}. */
+    public void recall(Upstream upstream) {
+        loops.values().forEach(loop -> loop.recall(upstream));
     }
 
     /** Open incoming connections. */
@@ -114,7 +119,7 @@ public final class Relay implements AutoCloseable {
         return descriptors.upstream();
     }
 
-    /** Stops listening, and closes each HTTP connection after its current reply. Completes when none is left. */
+    /** Stops listening, closes WebSockets, and other connections after their current reply. Completes when none is left. */
     public CompletableFuture<Void> drain() {
         stopListening();
         return CompletableFuture.allOf(loops.values().stream().map(Loop::drain).toArray(CompletableFuture[]::new));

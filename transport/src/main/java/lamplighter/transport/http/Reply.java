@@ -2,12 +2,14 @@ package lamplighter.transport.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderValues.CHUNKED;
 import static io.netty.handler.codec.http.HttpHeaderValues.CLOSE;
 import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -33,7 +35,10 @@ final class Reply {
     private @Nullable ArrayDeque<Object> held;
     private @Nullable HttpResponse unwrittenHead;
     private boolean begun;
-    private boolean tunnel;
+    private boolean endsByClosing;
+    private boolean eventStream;
+    private @Nullable WebSocketFrames frames;
+    private boolean goingAway;
 
     Reply(Exchange exchange, Inbound inbound, HttpRequest request) {
         this.exchange = exchange;
@@ -90,13 +95,44 @@ final class Reply {
             frame(head);
         }
         boolean last = piece instanceof LastHttpContent;
-        if (!(last && tunnel)) {
+        if (frames == null) {
             write(piece);
+        } else if (piece instanceof ByteBuf bytes) {
+            frames.follow(bytes, goingAway);
+            write(bytes);
         }
         if (last) {
-            flush();
-            exchange.replied(keepAlive);
+            finish();
+        } else if (goingAway) {
+            goAway();
         }
+    }
+
+    /** Ends a stream as its client expects: a WebSocket once its current frame has passed. False for other replies. */
+    boolean goAway() {
+        if (frames == null) {
+            if (eventStream) {
+                sendUnchecked(LastHttpContent.EMPTY_LAST_CONTENT);
+            }
+            return eventStream;
+        }
+        goingAway = true;
+        if (frames.isBetweenFrames()) {
+            if (frames.canClose()) {
+                write(WebSocketFrames.closeForClient());
+            }
+            exchange.closeAppsWebSocket();
+            finish();
+        }
+        return true;
+    }
+
+    private void finish() {
+        flush();
+        if (endsByClosing) {
+            inbound.resetOnCloseUntilFlushed();
+        }
+        exchange.finished(keepAlive);
     }
 
     /** A head waits for the next piece or flush, since a short reply in one piece is the cheaper write. */
@@ -133,7 +169,7 @@ final class Reply {
     private void switchProtocols(HttpResponse head) {
         exchange.replying(head);
         begun = true;
-        tunnel = true;
+        frames = new WebSocketFrames();
         keepAlive = false;
         Headers.upgradeToWebSocket(head.headers());
         inbound.write(head);
@@ -147,10 +183,15 @@ final class Reply {
         int status = head.status().code();
         boolean bodiless = headRequest || status == 204 || status == 304;
         keepAlive &= !inbound.isDraining() && exchange.requestCanFinish();
+        inbound.date(headers);
         if (!bodiless && !headers.contains(CONTENT_LENGTH)) {
+            eventStream = headers.get(CONTENT_TYPE, "").startsWith("text/event-stream");
             if (oldClient) {
                 headers.remove(TRANSFER_ENCODING);
                 keepAlive = false;
+                // Only a reset can tell this client that the reply is incomplete.
+                endsByClosing = true;
+                inbound.resetOnClose(true);
             } else {
                 headers.set(TRANSFER_ENCODING, CHUNKED);
             }

@@ -1,23 +1,31 @@
 package lamplighter.transport.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderValues.CHUNKED;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request's body on its way upstream. Until the request is committed to one upstream, a copy of what was sent is
  * kept, so that a refused request can go elsewhere whole. Reading stops once the copy is over {@link #KEPT_BYTES}.
+ *
+ * <p>No byte goes upstream outside the framing that the head states: it is put in a chunk, or counted against the length.
  */
 final class Upload {
     private static final int KEPT_BYTES = 32 * 1024;
 
     private final HttpRequest head;
+    private final boolean chunked;
+    private final long statedBytes;
     private final int keptBytes;
     private final boolean small;
     private @Nullable ByteBuf kept;
@@ -28,15 +36,24 @@ final class Upload {
 
     Upload(HttpRequest head) {
         this.head = head;
-        long statedBytes = HttpUtil.getContentLength(head, 0L);
-        boolean chunked = HttpUtil.isTransferEncodingChunked(head);
+        HttpHeaders headers = head.headers();
+        chunked = headers.contains(TRANSFER_ENCODING);
+        statedBytes = Headers.statedLength(headers);
+        if (chunked) {
+            headers.remove(CONTENT_LENGTH).set(TRANSFER_ENCODING, CHUNKED);
+        }
         // A body that is known not to fit is read no further than it takes to see that it has begun.
         keptBytes = statedBytes > KEPT_BYTES ? 0 : KEPT_BYTES;
         small = !chunked && statedBytes <= KEPT_BYTES;
         ended = !chunked && statedBytes == 0;
     }
 
-    /** Takes ownership of the bytes. */
+    /** Whether the piece agrees with the stated length, whatever the decoder made of the head. */
+    boolean fits(int bytes, boolean last) {
+        return chunked || (last ? receivedBytes + bytes == statedBytes : receivedBytes + bytes < statedBytes);
+    }
+
+    /** Takes ownership of the bytes, which must {@link #fits fit}. */
     void add(ByteBuf bytes, boolean last) {
         ended = last;
         receivedBytes += bytes.readableBytes();
@@ -92,6 +109,10 @@ final class Upload {
     /** Whether all of the body is sure to fit in the copy. */
     boolean isSmall() {
         return small;
+    }
+
+    boolean isEmpty() {
+        return !chunked && statedBytes == 0;
     }
 
     boolean isCommitted() {

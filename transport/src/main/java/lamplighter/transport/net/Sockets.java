@@ -11,26 +11,32 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import lamplighter.node.HostPort;
 import lamplighter.transport.tls.MutualTls;
 
 /** Opens and closes connections without ever blocking an event loop. Cancelling a dial closes its socket. */
 public final class Sockets {
-    private static final int CONNECT_MILLIS = 3000;
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
     private Sockets() {}
 
     /** Connects to {@code HOST:PORT}. The channel's pipeline is the caller's to fill, when the result arrives. */
     public static Future<Channel> dial(EventLoop loop, String address) {
+        return dial(loop, address, CONNECT_TIMEOUT);
+    }
+
+    /** Fails with {@code ConnectTimeoutException} if the peer neither accepts nor refuses in time. */
+    public static Future<Channel> dial(EventLoop loop, String address, Duration timeout) {
         Promise<Channel> result = loop.newPromise();
         try {
             HostPort target = HostPort.parse(address);
             InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
             if (literal != null) {
-                connect(loop, new InetSocketAddress(literal, target.port()), result);
+                connect(loop, new InetSocketAddress(literal, target.port()), timeout, result);
             } else {
-                Thread.startVirtualThread(() -> resolveAndConnect(loop, target, result));
+                Thread.startVirtualThread(() -> resolveAndConnect(loop, target, timeout, result));
             }
         } catch (IllegalArgumentException e) {
             result.tryFailure(e);
@@ -40,8 +46,13 @@ public final class Sockets {
 
     /** As {@link #dial}, and succeeds only once the peer has proved that it holds the key with this fingerprint. */
     public static Future<Channel> dialPinned(EventLoop loop, String address, MutualTls tls, String key) {
+        return dialPinned(loop, address, CONNECT_TIMEOUT, tls, key);
+    }
+
+    public static Future<Channel> dialPinned(
+            EventLoop loop, String address, Duration connectTimeout, MutualTls tls, String key) {
         Promise<Channel> result = loop.newPromise();
-        Future<Channel> plain = dial(loop, address);
+        Future<Channel> plain = dial(loop, address, connectTimeout);
         result.addListener(_ -> plain.cancel(false));
         plain.addListener(_ -> {
             if (!plain.isSuccess()) {
@@ -70,20 +81,20 @@ public final class Sockets {
         var _ = first == null ? channel.close() : first.close();
     }
 
-    private static void resolveAndConnect(EventLoop loop, HostPort target, Promise<Channel> result) {
+    private static void resolveAndConnect(EventLoop loop, HostPort target, Duration timeout, Promise<Channel> result) {
         try {
             InetSocketAddress resolved = target.resolve();
-            loop.execute(() -> connect(loop, resolved, result));
+            loop.execute(() -> connect(loop, resolved, timeout, result));
         } catch (IllegalArgumentException e) {
             result.tryFailure(e);
         }
     }
 
-    private static void connect(EventLoop loop, InetSocketAddress address, Promise<Channel> result) {
+    private static void connect(EventLoop loop, InetSocketAddress address, Duration timeout, Promise<Channel> result) {
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channelFactory(EventLoops.sockets())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .disableResolver()
                 .handler(new DiscardingHandler())

@@ -33,13 +33,13 @@ class ParsingTest {
     }
 
     @Property
-    void anAcceptedTargetIsAPrintablePathOfTheSameHost(
+    void anAcceptedTargetIsAPrintablePath(
             @ForAll boolean absolute,
             @ForAll @Chars({'/', '?', 'b', '.', '@', ':', '\u00e9'}) @StringLength(max = 5) String rest) {
         var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, (absolute ? "http://a" : "") + rest);
         request.headers().set("Host", "a");
         boolean accepted = Rejection.of(request, Limits.BOX) == null;
-        assertThat(accepted).isEqualTo(rest.matches(absolute ? "([/?].*)?" : "/.*"));
+        assertThat(accepted).isEqualTo(rest.matches(absolute ? "[^/?@]*([/?].*)?" : "/.*"));
         if (accepted) {
             assertThat(request.uri()).matches("/[!-~]*");
         }

@@ -1,0 +1,67 @@
+package lamplighter.transport.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+
+/** Netty's decoder, which also knows what was asked, so that no stray byte can become the start of the next reply. */
+final class ReplyDecoder extends HttpResponseDecoder {
+    /** A box has checked each header of a reply already. */
+    private static final HttpHeadersFactory UNCHECKED =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+    private boolean asked;
+    private boolean headRequest;
+
+    ReplyDecoder(Upstream upstream, Limits limits) {
+        super(configFor(upstream, limits.decoding()));
+    }
+
+    /** An app may end its lines with a bare LF, or repeat its length, as other proxies allow. We frame the reply anew. */
+    private static HttpDecoderConfig configFor(Upstream upstream, HttpDecoderConfig config) {
+        return upstream.isBox()
+                ? config.setHeadersFactory(UNCHECKED)
+                : config.setStrictLineParsing(false).setAllowDuplicateContentLengths(true);
+    }
+
+    void expectReply(boolean toHead) {
+        asked = true;
+        headRequest = toHead;
+    }
+
+    /** From here on any byte is passed up as it is, however little of a reply it makes. */
+    void expectNothing() {
+        asked = false;
+    }
+
+    /** While a reply's last piece is being handled: whether more was read behind it. */
+    boolean hasLeftovers() {
+        return actualReadableBytes() > 0;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+        if (asked) {
+            super.decode(context, in, out);
+        } else if (in.isReadable()) {
+            out.add(in.readRetainedSlice(in.readableBytes()));
+        }
+    }
+
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage reply) {
+        return headRequest || ((HttpResponse) reply).status().code() < 200 || super.isContentAlwaysEmpty(reply);
+    }
+
+    @Override
+    protected boolean isSwitchingToNonHttp1Protocol(HttpResponse reply) {
+        return reply.status().code() == HttpResponseStatus.SWITCHING_PROTOCOLS.code();
+    }
+}

@@ -1,0 +1,118 @@
+package lamplighter.transport;
+
+import static lamplighter.transport.RelayTest.GET;
+import static lamplighter.transport.RelayTest.OK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** It is for the app to say whether it wants a body, and the client hears what it says. */
+class UploadTest {
+    private static final String ASKING = "PUT / HTTP/1.1\nHost: a\nExpect: 100-continue\nContent-Length: ";
+    private static final String MEBIBYTE = "x".repeat(1 << 20);
+
+    @AutoClose
+    final Chain chain = new Chain();
+
+    UploadTest() throws IOException {}
+
+    @Test
+    void anAppThatTurnsAnUploadDownIsHeardBeforeAnyContinue() throws IOException {
+        try (var client = chain.client().send(ASKING + "2\n\n");
+                var app = chain.accept()) {
+            assertThat(app.head().headers()).containsOnlyKeys("Host", "Via", "Expect", "Content-Length");
+            app.send("HTTP/1.1 103 Hints\n\nHTTP/1.1 401 No\nContent-Length: 0\n\n");
+            assertThat(client.head().status()).isEqualTo(103);
+            assertThat(client.head().status()).isEqualTo(401);
+            assertThat(client.rest()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HTTP/1.1 100 Continue\n\n", ""})
+    void oneContinueComesFromTheAppOrInItsStead(String interim) throws IOException {
+        try (var client = chain.client().send(ASKING + "2\n\n");
+                var app = chain.accept()) {
+            app.head();
+            app.send(interim);
+            assertThat(client.head().status()).isEqualTo(100);
+            client.send("hi");
+            assertThat(app.bytes(2)).isEqualTo("hi");
+            app.send("HTTP/1.1 100 Continue\n\n" + OK);
+            assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void anExpectationOfTheEdgesOwnStaysHiddenFromAppAndClient() throws IOException {
+        try (var client = chain.client().send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n1\na\n0\n\n");
+                var app = chain.accept()) {
+            assertThat(app.read().headers()).doesNotContainKey("Expect");
+            app.send(OK);
+            assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HTTP/1.1 401 No\nContent-Length: 2\n\nno", "HTTP/1.0 401 No\n\nno"})
+    void anEarlyReplyArrivesThoughTheAppResetsTheConnection(String reply) throws Exception {
+        for (int round = 0; round < 20; round++) {
+            try (var client = chain.client()) {
+                Thread sender = Thread.startVirtualThread(() -> upload(client, 8, 0));
+                try (var app = chain.accept()) {
+                    app.head();
+                    app.send(reply);
+                }
+                sender.join();
+                var answer = client.read();
+                assertThat(answer.status() + answer.body()).isEqualTo("401no");
+            }
+        }
+    }
+
+    @Test
+    void aClientThatReadsOnlyAfterASlowUploadGetsTheEarlyReply() throws Exception {
+        try (var client = chain.client()) {
+            var sent = new FutureTask<>(() -> upload(client, 8, 500));
+            Thread.startVirtualThread(sent);
+            try (var app = chain.accept()) {
+                app.head();
+                app.send("HTTP/1.1 401 No\nContent-Length: 0\n\n");
+            }
+            assertThat(sent.get()).isTrue();
+            assertThat(client.read().status()).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aResetIsOtherwiseNotTheEndOfAReply() throws IOException {
+        try (var client = chain.client().send(GET);
+                var app = chain.accept()) {
+            app.read();
+            app.send("HTTP/1.0 200 OK\n\npart");
+            client.head();
+            assertThat(client.chunk()).isEqualTo("part");
+            app.reset();
+            assertThatThrownBy(client::chunk).isInstanceOf(IOException.class);
+        }
+    }
+
+    private static boolean upload(RawClient client, int mebibytes, int pauseMillis) {
+        try {
+            client.send("PUT / HTTP/1.1\nHost: a\nContent-Length: " + (mebibytes << 20) + "\n\n");
+            for (int i = 0; i < mebibytes; i++) {
+                client.sendExactly(MEBIBYTE);
+                Thread.sleep(pauseMillis);
+            }
+            return true;
+        } catch (IOException | InterruptedException _) {
+            return false;
+        }
+    }
+}
