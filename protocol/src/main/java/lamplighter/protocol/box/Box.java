@@ -19,7 +19,6 @@ import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
-import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.warden.Recollection;
 import lamplighter.protocol.warden.WardenRole;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +34,6 @@ import org.jspecify.annotations.Nullable;
  * All methods are for the protocol thread, unless they say otherwise.
  */
 public final class Box {
-    /** A drain waits this long for the roster to name other heirs, and as long for a lapse to end. */
-    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(8);
-
-    /** It waits this long for its turn, which leaves time to hand over within the unit's 150 s. */
-    private static final Duration LONGEST_WAIT_TO_EXIT = Duration.ofMinutes(2);
-
-    private static final Duration DRAIN_TICK = Duration.ofMillis(20);
     private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
 
     /** An agent that waits longer than this for its name is free to be a warden meanwhile. */
@@ -141,7 +133,7 @@ public final class Box {
         if (current != null) {
             current.stateChanged();
             polling.expectNews();
-            continueDrain(context.now());
+            new Drain(follower, current, cause -> end(cause, false)).proceed();
         } else if (!killing) {
             stop();
         }
@@ -156,26 +148,6 @@ public final class Box {
             current.end();
             current = null;
         }
-    }
-
-    private void continueDrain(LocalTick began) {
-        Incarnation incarnation = current;
-        if (incarnation == null) {
-            return;
-        } else if (incarnation.hasLapsedFor(DRAIN_PATIENCE)) {
-            end("it was asked to stop while the bucket was away", false);
-        } else if (mayEmpty(incarnation, began) && incarnation.empty()) {
-            end("it was drained and shut down", false);
-        } else {
-            context.after(DRAIN_TICK, () -> continueDrain(began));
-        }
-    }
-
-    private boolean mayEmpty(Incarnation incarnation, LocalTick began) {
-        if (incarnation.awaitsItsExit()) {
-            return context.elapsed(began, LONGEST_WAIT_TO_EXIT);
-        }
-        return incarnation.isKnownToDrain() || context.elapsed(began, DRAIN_PATIENCE);
     }
 
     private RosterPolling.Awaited awaited() {

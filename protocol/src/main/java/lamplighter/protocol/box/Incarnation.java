@@ -9,7 +9,6 @@ import java.util.Set;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
-import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.Link;
@@ -23,8 +22,6 @@ import lamplighter.protocol.membership.NameClaim;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Holding;
 import lamplighter.protocol.ownership.Holdings;
-import lamplighter.protocol.placement.Fitness;
-import lamplighter.protocol.placement.ShutdownQueue;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
@@ -81,9 +78,6 @@ final class Incarnation {
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
     private @Nullable LocalTick lapsedAt;
-    private long exitJudgedIn;
-    private boolean mustWait;
-    private boolean heirsExist;
 
     private Scheduler.Timer settled = Scheduler.Timer.NONE;
 
@@ -119,6 +113,17 @@ final class Incarnation {
 
     String id() {
         return id;
+    }
+
+    /** Nothing that is started in it outlives the incarnation. */
+    Context context() {
+        return context;
+    }
+
+    /** Null until admitted. */
+    @Nullable
+    Member member() {
+        return self == null ? null : follower.roster().member(self.number());
     }
 
     Lease lease() {
@@ -165,37 +170,6 @@ final class Incarnation {
             follow(roster);
         }
         duty.reconsider();
-    }
-
-    /** Hands everything over, and says whether that is done. */
-    boolean empty() {
-        if (holdings != null) {
-            holdings.empty();
-        }
-        return holdings == null || holdings.isEmpty();
-    }
-
-    boolean isKnownToDrain() {
-        Member member = self == null ? null : follower.roster().member(self.number());
-        return member == null || member.state() == BoxState.DRAINING;
-    }
-
-    /**
-     * Whether it holds slots, and other boxes that are shutting down may be ahead of it. The warden ends the wait by
-     * naming other heirs. Where there are none to name, the box judges the bucket for itself.
-     */
-    boolean awaitsItsExit() {
-        Roster roster = follower.roster();
-        Member member = self == null ? null : roster.member(self.number());
-        if (member == null || requireNonNull(holdings).isEmpty()) {
-            return false;
-        }
-        if (exitJudgedIn != roster.epoch()) {
-            exitJudgedIn = roster.epoch();
-            mustWait = ShutdownQueue.mustWait(roster, member);
-            heirsExist = !Fitness.of(roster, _ -> false, false).fit().isEmpty();
-        }
-        return mustWait && (heirsExist || context.bucketHealth().strained(context.now()));
     }
 
     void end() {

@@ -3,7 +3,6 @@ package lamplighter.protocol.roster;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -12,11 +11,8 @@ import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ConditionalWrite;
-import lamplighter.protocol.calls.RetriedReads;
-import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
-import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +28,7 @@ public final class RosterFollower {
 
     private final Context context;
     private final Runnable changed;
+    private final RosterReader reader;
     private final ReadQueue reads;
     private final RevisionClock revisionClock = new RevisionClock();
 
@@ -39,7 +36,7 @@ public final class RosterFollower {
     private volatile @Nullable String damage;
     private @Nullable RosterHead head;
     private @Nullable ETag tag;
-    private boolean formatChecked;
+
     private boolean haltSent;
     private String proposed = "";
     private boolean keptHere;
@@ -49,13 +46,12 @@ public final class RosterFollower {
     private LocalTick revisedAt;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
 
-    private Scheduler.Timer call = Scheduler.Timer.NONE;
-
     /** @param changed runs when the roster has a new epoch, or damage is found or cleared */
     public RosterFollower(Context context, Runnable changed) {
         this.context = context;
         this.changed = changed;
-        reads = new ReadQueue(context, this::begin);
+        reader = new RosterReader(context, this::roster);
+        reads = new ReadQueue(context, this::readHead);
         revisedAt = context.now();
     }
 
@@ -134,7 +130,7 @@ public final class RosterFollower {
 
     /** Abandons the read under way. For a node that is ending. */
     public void stop() {
-        call.cancel();
+        reader.cancel();
     }
 
     /**
@@ -172,61 +168,27 @@ public final class RosterFollower {
         }
     }
 
-    private void begin() {
-        call.cancel();
-        if (formatChecked) {
-            readHead();
-        } else {
-            call = RetriedReads.object(context, Cluster.KEY, this::checkFormat);
-        }
-    }
-
-    private void checkFormat(GetResult.@Nullable Found found) {
-        String objection = found == null
-                ? "the bucket holds no cluster: run 'lamplighter init', or 'lamplighter recover' if it once did"
-                : Json.decode(found.body(), Cluster.class)
-                        .map(cluster -> Optional.ofNullable(cluster.objection()))
-                        .orElse(Optional.of("the object 'cluster' is corrupt; run 'lamplighter recover'"))
-                        .orElse(null);
-        if (objection == null) {
-            formatChecked = true;
-            readHead();
-        } else {
-            refuseToStart(objection);
-            finish();
-        }
-    }
-
     private void readHead() {
         RosterHead known = head;
-        long knownRevision = known == null ? 0 : known.revision();
-        LocalTick began = context.now();
-        call = insist(RosterHead.KEY, tag, result -> {
-            if (result instanceof GetResult.Found found) {
-                storeNow = found.now();
-                context.decoder()
-                        .decode(found.body(), RosterHead.class)
-                        .ifPresentOrElse(
-                                read -> {
-                                    revisionClock.read(read, began, context.now(), storeNow);
-                                    received(read, found, knownRevision);
-                                },
-                                () -> unusable("the roster is corrupt"));
-            } else if (result instanceof GetResult.Unchanged(StoreTime now)) {
-                storeNow = now;
-                revisionClock.read(requireNonNull(known), began, context.now(), now);
-                finish();
-            } else {
-                unusable("the roster is missing");
+        reader.head(tag, reading -> {
+            switch (reading) {
+                case RosterReader.Read(RosterHead read, GetResult.Found found, LocalTick began) -> {
+                    storeNow = found.now();
+                    revisionClock.read(read, began, context.now(), storeNow);
+                    received(read, found, known == null ? 0 : known.revision());
+                }
+                case RosterReader.Unchanged(StoreTime now, LocalTick began) -> {
+                    storeNow = now;
+                    revisionClock.read(requireNonNull(known), began, context.now(), now);
+                    finish();
+                }
+                case RosterReader.Damaged(String reason) -> unusable(reason);
+                case RosterReader.NoCluster(String objection) -> {
+                    refuseToStart(objection);
+                    finish();
+                }
             }
         });
-    }
-
-    private Scheduler.Timer insist(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        // Before the first roster, nothing says how many others are asking.
-        return roster.members().isEmpty()
-                ? RetriedReads.get(context, key, known, reply)
-                : RetriedReads.insisting(context, key, known, roster.timings().insistence(), reply);
     }
 
     private void received(RosterHead read, GetResult.Found found, long knownRevision) {
@@ -256,30 +218,8 @@ public final class RosterFollower {
             finish();
             return;
         }
-        RosterHead.Snapshot snapshot = requireNonNull(read.snapshot());
-        call = insist(snapshot.key(), null, result -> {
-            Optional<Roster> base = result instanceof GetResult.Found stored
-                    ? context.decoder().decode(stored.body(), Roster.class)
-                    : Optional.empty();
-            if (base.isPresent() && base.get().epoch() == snapshot.epoch()) {
-                context.report(Event.SNAPSHOT_READ, "read the roster's snapshot of epoch " + snapshot.epoch());
-                catchUp(read, found, base.get());
-            } else {
-                snapshotUnusable(snapshot);
-            }
-        });
-    }
-
-    /** A snapshot is deleted once the head has moved on, so its absence is damage only if the head still names it. */
-    private void snapshotUnusable(RosterHead.Snapshot snapshot) {
-        call = RetriedReads.object(context, RosterHead.KEY, again -> {
-            Optional<RosterHead> now = again == null ? Optional.empty() : Json.decode(again.body(), RosterHead.class);
-            if (now.isPresent() && snapshot.equals(now.get().snapshot())) {
-                unusable("the roster's snapshot " + snapshot.key() + " is missing or corrupt");
-            } else {
-                readHead();
-            }
-        });
+        reader.snapshot(
+                requireNonNull(read.snapshot()), base -> catchUp(read, found, base), this::unusable, this::readHead);
     }
 
     private void adopt(RosterHead read, Roster next, ETag newTag, StoreTime at) {
