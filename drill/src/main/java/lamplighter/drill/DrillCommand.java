@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.record.RecordDir;
@@ -60,6 +61,13 @@ public final class DrillCommand implements Callable<Integer> {
     private @Nullable Path appCommand;
 
     @Option(
+            names = "--launcher",
+            paramLabel = "PROGRAM",
+            description =
+                    "Another release's bin/lamplighter, for the boxes, edges and commands. The store stays this one's.")
+    private @Nullable Path launcher;
+
+    @Option(
             names = "--boxes-per-process",
             paramLabel = "N",
             description = "Default: 1, unless the fleet is too big for this machine.")
@@ -89,16 +97,20 @@ public final class DrillCommand implements Callable<Integer> {
     }
 
     private int runScenario(Scenario given, RecordDir dir, PrintWriter err) throws IOException, InterruptedException {
-        Layout layout = layout(given.with(seedOr(given.seed()), settings));
-        if (appCommand != null && !Files.isExecutable(appCommand)) {
-            throw new BadInput("--app-command " + appCommand + " is not an executable file");
-        }
-        String launcher = System.getProperty("lamplighter.launcher");
-        if (launcher == null) {
+        Scenario.Apps apps = appCommand == null ? given.apps() : new Scenario.Apps(appCommand, null);
+        Layout layout = layout(given.with(seedOr(given.seed()), apps, settings));
+        Stream.of(launcher, apps == null ? null : apps.command(), apps == null ? null : apps.prepare())
+                .forEach(program -> {
+                    if (program != null && !(Files.isRegularFile(program) && Files.isExecutable(program))) {
+                        throw new BadInput(program + " is not an executable file");
+                    }
+                });
+        String own = System.getProperty("lamplighter.launcher");
+        if (own == null) {
             throw new BadInput("start the drill through bin/lamplighter, which it uses to start the nodes");
         }
         dir.prepare();
-        new LocalDrill(Path.of(launcher), layout, appCommand == null ? null : appCommand.toAbsolutePath(), dir, err)
+        new LocalDrill(Path.of(own), launcher == null ? Path.of(own) : launcher.toAbsolutePath(), layout, dir, err)
                 .run();
         Report report = Report.of(dir, dir.audit(), List.of());
         report.save(dir);
@@ -107,7 +119,7 @@ public final class DrillCommand implements Callable<Integer> {
     }
 
     private int attach(Attachment fleet, RecordDir dir, PrintWriter err) throws IOException, InterruptedException {
-        if (seed != null || !settings.isEmpty() || appCommand != null || boxesPerProcess != null) {
+        if (seed != null || !settings.isEmpty() || appCommand != null || launcher != null || boxesPerProcess != null) {
             throw new BadInput("--attach starts no fleet, and takes no other option than --out");
         }
         dir.prepare();
@@ -123,7 +135,14 @@ public final class DrillCommand implements Callable<Integer> {
             throw new BadInput("--boxes-per-process must be at least 1, not " + boxesPerProcess);
         }
         Layout layout = boxesPerProcess == null ? Layout.fitting(scenario) : new Layout(scenario, boxesPerProcess);
-        if (appCommand != null && layout.boxesPerProcess() > 1) {
+        Scenario.Traffic traffic = scenario.traffic();
+        if (scenario.apps() == null && traffic.polls() + traffic.streams() + traffic.websockets() > 0) {
+            throw new BadInput("polls, streams and websockets need real apps: add \"apps\" to the scenario");
+        }
+        if (scenario.edgeCores() >= Runtime.getRuntime().availableProcessors()) {
+            throw new BadInput("edge_cores leaves no core of this machine for the boxes");
+        }
+        if (scenario.apps() != null && layout.boxesPerProcess() > 1) {
             throw new BadInput("real apps need a process for each box: use fewer boxes, or --boxes-per-process 1");
         }
         if (layout.leastBytes() > Layout.machineBytes()) {

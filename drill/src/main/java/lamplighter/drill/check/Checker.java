@@ -6,6 +6,7 @@ import java.util.List;
 import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Reader;
 import lamplighter.drill.history.Run;
+import lamplighter.drill.record.Exchange;
 
 /** Judges one promise. It counts what it looked at, so that a pass on no evidence shows as one. */
 public abstract class Checker implements Reader {
@@ -25,6 +26,12 @@ public abstract class Checker implements Reader {
         this.name = name;
         this.run = run;
         this.history = history;
+    }
+
+    /** Every answer is judged alike, however long it took. */
+    @Override
+    public final void longExchange(Exchange exchange) {
+        exchange(exchange);
     }
 
     /** Counts one case, and reports it unless it {@code holds}. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,12 +28,13 @@ import lamplighter.drill.record.Recorder;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Role;
 import lamplighter.drill.scenario.Scenario;
-import org.jspecify.annotations.Nullable;
 
 /** A scenario's store, boxes and edges as processes on this machine, started as an operator would start them. */
 public final class Fleet implements AutoCloseable {
     private final Scenario scenario;
-    private final List<String> appArguments;
+    private final Path ownProgram;
+    private final Path program;
+    private final RealApps realApps;
     private final Consumer<String> trouble;
     private final Path work;
     private final Launcher launcher;
@@ -52,26 +54,40 @@ public final class Fleet implements AutoCloseable {
     /**
      * Lays the fleet out, and starts nothing.
      *
-     * @param appCommand each box's {@code --app-command}, or null for the demo app
+     * @param ownProgram the launcher of the store; {@code program} is that of everything else
      * @param trouble told of each node that exits unasked
      */
-    public Fleet(Path program, Layout layout, @Nullable Path appCommand, RecordDir dir, Consumer<String> trouble)
-            throws IOException {
+    public Fleet(Path ownProgram, Path program, Layout layout, RecordDir dir, Consumer<String> trouble)
+            throws IOException, InterruptedException {
+        this.ownProgram = ownProgram;
+        this.program = program;
         this.trouble = trouble;
         this.layout = layout;
         scenario = layout.scenario();
-        appArguments = appCommand == null ? List.of("--demo-app") : List.of("--app-command", appCommand.toString());
+        realApps = new RealApps(scenario);
         work = Files.createDirectories(dir.work());
         skews = new Random(scenario.seed());
 
-        launcher = new Launcher(
-                program,
-                dir.logs(),
-                Map.of(
-                        "AWS_ACCESS_KEY_ID", "drill",
-                        "AWS_SECRET_ACCESS_KEY", secretKey,
-                        "AWS_REGION", "us-east-1",
-                        "AWS_EC2_METADATA_DISABLED", "true"));
+        var environment = new HashMap<>(realApps.environment());
+        environment.putAll(Map.of(
+                "AWS_ACCESS_KEY_ID",
+                "drill",
+                "AWS_SECRET_ACCESS_KEY",
+                secretKey,
+                "AWS_REGION",
+                "us-east-1",
+                "AWS_EC2_METADATA_DISABLED",
+                "true"));
+        launcher = new Launcher(dir.logs(), environment);
+        if (scenario.edgeCores() > 0) {
+            // Every process but the edges inherits this.
+            String others = scenario.edgeCores() + "-" + (Runtime.getRuntime().availableProcessors() - 1);
+            launcher.run(List.of(
+                    "taskset",
+                    "-acp",
+                    others,
+                    Long.toString(ProcessHandle.current().pid())));
+        }
         Addresses.Host storeHost = addresses.next();
         bucket = List.of("--bucket", "s3://drill", "--endpoint", "http://" + text(storeHost.listen()));
         control = new StoreControl(
@@ -106,6 +122,14 @@ public final class Fleet implements AutoCloseable {
         return machines.stream().filter(machine -> machine.role() == role).toList();
     }
 
+    /** The CPU time that the running processes of one role have used so far. */
+    public Duration cpuTime(Role role) {
+        return machines(role).stream()
+                .flatMap(machine ->
+                        machine.running().flatMap(process -> process.info().totalCpuDuration()).stream())
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
     /** Lays out one more process, with {@code count} boxes. */
     public synchronized Machine addBoxes(String pool, int count) {
         var boxes = new ArrayList<Node>();
@@ -127,7 +151,8 @@ public final class Fleet implements AutoCloseable {
 
     /** Runs an operator's command against the fleet's bucket. */
     public void operate(List<String> command) throws InterruptedException {
-        var arguments = new ArrayList<>(command);
+        var arguments = new ArrayList<>(List.of(program.toString()));
+        arguments.addAll(command);
         arguments.addAll(bucket);
         launcher.run(arguments);
     }
@@ -139,7 +164,12 @@ public final class Fleet implements AutoCloseable {
     }
 
     private Machine add(Role role, String pool, List<Node> nodes) {
-        List<String> arguments = nodes.size() == 1 ? nodes.getFirst().arguments() : groupArguments(nodes);
+        var arguments = new ArrayList<String>();
+        if (role == Role.EDGE && scenario.edgeCores() > 0) {
+            arguments.addAll(List.of("taskset", "-c", "0-" + (scenario.edgeCores() - 1)));
+        }
+        arguments.add((role == Role.STORE ? ownProgram : program).toString());
+        arguments.addAll(nodes.size() == 1 ? nodes.getFirst().arguments() : groupArguments(nodes));
         var machine = new Machine(launcher, role, pool, nodes, arguments, trouble);
         machines.add(machine);
         return machine;
@@ -184,7 +214,7 @@ public final class Fleet implements AutoCloseable {
         Path data = work.resolve(name);
         List<String> arguments = nodeArguments(Role.BOX, name, pool, host);
         arguments.add("--data=" + data);
-        arguments.addAll(appArguments);
+        arguments.addAll(realApps.argumentsOfNextBox(work.resolve(name + ".cache")));
         if (number > layout.relayed(pool)) {
             return new Node(name, host, data, arguments, null);
         }

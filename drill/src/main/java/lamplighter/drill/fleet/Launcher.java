@@ -19,7 +19,6 @@ final class Launcher implements AutoCloseable {
     private static final int LOG_LINES_SHOWN = 8;
     private static final int COMMAND_MINUTES = 20;
 
-    private final Path program;
     private final Path logs;
     private final Map<String, String> environment;
     private final Set<ProcessHandle> started = ConcurrentHashMap.newKeySet();
@@ -27,8 +26,7 @@ final class Launcher implements AutoCloseable {
     private final OrphanReaper reaper = new OrphanReaper();
     private volatile boolean closed;
 
-    Launcher(Path program, Path logs, Map<String, String> environment) throws IOException {
-        this.program = program;
+    Launcher(Path logs, Map<String, String> environment) throws IOException {
         this.logs = Files.createDirectories(logs);
         this.environment = environment;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "drill-cleanup"));
@@ -38,9 +36,9 @@ final class Launcher implements AutoCloseable {
      * Starts a node, and appends its output to the log of that name. It gets a session of its own: Linux shares the CPU
      * out by session, and wakes the stopped members of a process group when the shell that made it exits.
      */
-    Process start(String log, List<String> arguments) {
-        var command = new ArrayList<>(List.of("setsid", program.toString()));
-        command.addAll(arguments);
+    Process start(String log, List<String> commandLine) {
+        var command = new ArrayList<>(List.of("setsid"));
+        command.addAll(commandLine);
         var builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
@@ -58,19 +56,19 @@ final class Launcher implements AutoCloseable {
             var _ = process.onExit().thenRun(() -> reaper.inTheEnd(Signal.NONE, process.toHandle()));
             return process;
         } catch (IOException e) {
-            throw new DrillFailure("cannot start " + program + ": " + e.getMessage());
+            throw new DrillFailure("cannot start " + commandLine.getFirst() + ": " + e.getMessage());
         } finally {
             closing.readLock().unlock();
         }
     }
 
-    /** Runs an operator's command to its end. */
-    void run(List<String> arguments) throws InterruptedException {
-        Process process = start("commands", arguments);
+    /** Runs a command to its end. */
+    void run(List<String> commandLine) throws InterruptedException {
+        Process process = start("commands", commandLine);
         boolean ended = process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES);
         if (!ended || process.exitValue() != 0) {
             String how = ended ? "exited " + process.exitValue() : "did not end";
-            throw failure("`lamplighter " + String.join(" ", arguments.subList(0, 2)) + " ...` " + how, "commands");
+            throw failure("`" + String.join(" ", commandLine.subList(0, 3)) + " ...` " + how, "commands");
         }
         started.remove(process.toHandle());
     }

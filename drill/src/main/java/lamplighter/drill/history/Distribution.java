@@ -39,6 +39,16 @@ public final class Distribution {
         return null;
     }
 
+    /** How many spans have each length, in milliseconds rounded up to ten, so that runs can be pooled. */
+    public ObjectNode histogram() {
+        ObjectNode json = Json.MAPPER.createObjectNode();
+        counts.forEach((steps, count) -> {
+            String ms = Long.toString(Math.ceilDiv(steps * STEP, 10 * Time.MILLISECOND) * 10);
+            json.put(ms, json.path(ms).asLong() + count);
+        });
+        return json;
+    }
+
     public ObjectNode toJson() {
         return Json.MAPPER
                 .createObjectNode()

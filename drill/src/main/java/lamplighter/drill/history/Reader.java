@@ -24,6 +24,9 @@ public interface Reader {
     /** In place of {@link #exchange}, for a request that the drill itself lost. It shows neither darkness nor light. */
     default void lostByDrill(Exchange exchange) {}
 
+    /** In place of {@link #exchange}, for a long poll, a stream, a WebSocket or one of its messages. */
+    default void longExchange(Exchange exchange) {}
+
     /** There is no more. */
     default void finish() {}
 }

@@ -33,6 +33,8 @@ public final class Replay {
         dir.eachExchange(exchange -> readers.forEach(reader -> {
             if (exchange.answer().lostByDrill()) {
                 reader.lostByDrill(exchange);
+            } else if (exchange.kind().isLong()) {
+                reader.longExchange(exchange);
             } else {
                 reader.exchange(exchange);
             }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.RecordDir;
@@ -40,7 +41,7 @@ public final class Run {
             faults.add(new Fault(note.event(), note.action(), note.role(), note.node(), during, note.probeOneIn()));
         }
         for (int event = 0; event < outside.size(); event++) {
-            addOutside(event, outside.get(event));
+            addOutside(Objects.requireNonNullElse(outside.get(event).event(), event), outside.get(event));
         }
         faults.sort(Comparator.comparingLong(Fault::at));
         faultsByNode = faults.stream().collect(Collectors.groupingBy(Fault::node));

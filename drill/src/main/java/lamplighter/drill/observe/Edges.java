@@ -1,8 +1,8 @@
 package lamplighter.drill.observe;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -50,26 +50,30 @@ public final class Edges {
         var request =
                 new Http.Request(edge.listen(), kind == Kind.WRITE ? "POST" : "GET", "/", Map.of("Host", hostname), "");
         sender.send(request, timeout, reply -> {
-            Answer answer = answer(reply);
-            Exchange exchange = recorder.exchange(now -> new Exchange(due, now, kind, edge.name(), hostname, answer));
-            if (answer.ok()) {
-                directory.sawOwner(hostname, answer.box(), answer.generation());
-            }
-            then.accept(exchange);
+            then.accept(record(
+                    due,
+                    kind,
+                    edge,
+                    hostname,
+                    reply.status() == 200
+                            ? Answer.of(Json.treeOrMissing(reply.body()))
+                            : Answer.failed(reply.status(), reply.refusal())));
         });
     }
 
-    private static Answer answer(Http.Reply reply) {
-        if (reply.status() != 200) {
-            return Answer.failed(reply.status(), reply.refusal());
+    /** Records an exchange that ends now. */
+    Exchange record(long due, Kind kind, Edge edge, String hostname, Answer answer) {
+        Exchange exchange = recorder.exchange(now -> new Exchange(due, now, kind, edge.name(), hostname, answer));
+        if (answer.ok()) {
+            directory.sawOwner(hostname, answer.box(), answer.generation());
         }
-        JsonNode body = Json.treeOrMissing(reply.body());
-        return new Answer(
-                200,
-                "",
-                body.path("app").asText(),
-                body.path("box").asText(),
-                body.path("generation").asLong(-1),
-                body.path("count").asLong(-1));
+        return exchange;
+    }
+
+    /** One of those that are up, or of all if none is. */
+    Edge any(Random random) {
+        List<Edge> now = up;
+        List<Edge> choices = now.isEmpty() ? all : now;
+        return choices.get(random.nextInt(choices.size()));
     }
 }

@@ -13,7 +13,7 @@ import lamplighter.drill.scenario.Attachment.Edge;
 
 /** Learns each hostname's slot and owner from the edges' lookup API, which wakes no app. */
 final class Lookups implements AutoCloseable {
-    private static final int AT_ONCE = 64;
+    private static final int AT_ONCE = 192;
     private static final int PER_NOTE = 10_000;
 
     private final Http http = new Http("lookups", 5 * Time.SECOND, 1_000);

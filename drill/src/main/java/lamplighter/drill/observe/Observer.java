@@ -1,9 +1,11 @@
 package lamplighter.drill.observe;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import lamplighter.drill.observe.KnownOwners.Owner;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Note;
@@ -33,6 +35,8 @@ public final class Observer implements AutoCloseable {
     private final Popularity popularity;
     private final Edges edges;
     private final Traffic traffic;
+    private final Scenario.Traffic shape;
+    private final LongRequests longRequests;
     private final Prober prober;
     private final BoxViews views;
     private final Lookups lookups;
@@ -49,6 +53,8 @@ public final class Observer implements AutoCloseable {
         popularity = new Popularity(hostnames, shape.zipf(), seed);
         edges = new Edges(allEdges, recorder, directory);
         traffic = new Traffic(shape, popularity, edges, seed);
+        this.shape = shape;
+        longRequests = new LongRequests(popularity, edges, seed);
         prober = new Prober(edges, directory);
         views = new BoxViews(recorder, adminToken);
         lookups = new Lookups(edges, directory, recorder, adminToken);
@@ -121,6 +127,7 @@ public final class Observer implements AutoCloseable {
     public void run(long start, long end) throws InterruptedException {
         recorder.note(new Note.Started(start));
         views.start();
+        longRequests.start(shape);
         prober.takeLongestLag();
         traffic.run(start, end, 1);
         recorder.note(new Note.Ended(end, Math.max(traffic.longestLag(), prober.takeLongestLag())));
@@ -132,6 +139,18 @@ public final class Observer implements AutoCloseable {
     public void warmUp() throws InterruptedException {
         edges.up().forEach(edge -> readEach(edge, directory.oneHostnamePerBox()));
         traffic.warmUp();
+    }
+
+    /** Wakes every app, a few at a time, so that the scenario does not begin with a wake storm. */
+    public void wakeAll() {
+        edges.up().forEach(edge -> readEach(edge, popularity.all()));
+    }
+
+    /** From now on, the traffic is the scenario's share of what the edges carry at most. */
+    public Note.Peak loadToShareOfPeak(Supplier<Duration> edgeCpuTime) throws InterruptedException {
+        Note.Peak peak = traffic.loadToShareOfPeak(edgeCpuTime);
+        recorder.note(peak);
+        return peak;
     }
 
     private void readEach(Edge edge, List<String> hostnames) {
@@ -197,6 +216,7 @@ public final class Observer implements AutoCloseable {
     @Override
     public void close() {
         traffic.close();
+        longRequests.close();
         prober.close();
         views.close();
         lookups.close();

@@ -37,6 +37,10 @@ final class Popularity {
         return byRank.isEmpty() ? null : byRank.get(random.nextInt(byRank.size()));
     }
 
+    synchronized List<String> all() {
+        return List.copyOf(byRank);
+    }
+
     /** Makes other hostnames the hot ones. */
     synchronized void shift() {
         Collections.rotate(byRank, random.nextInt(Math.max(1, byRank.size())));

@@ -42,13 +42,13 @@ public final class Prober implements AutoCloseable {
     private final Map<String, List<Watch>> watchesByBox = new HashMap<>();
 
     /**
-     * A kind of open probe, with its own limit. At each pace but the slowest, a pair has one probe that waits as long as
+     * A kind of open probe, with its own limit. At each pace, a pair has one probe that waits as long as
      * a client would: an edge that holds it answers at the very moment that the hostname is back.
      */
     enum Seat {
         CLAIMED(2_000, Traffic.TIMEOUT),
         EXPECTED(2_000, Traffic.TIMEOUT),
-        WAITING(1_200, BRIEF),
+        WAITING(1_200, Traffic.TIMEOUT),
         /** Sent beside a probe that is still open, in case that one hangs on a dead box. */
         SPARE(300, BRIEF);
 
@@ -67,7 +67,7 @@ public final class Prober implements AutoCloseable {
         CLAIMED(100 * Time.MILLISECOND, 12_000, Seat.CLAIMED),
         /** The box was sealed or let go, or another of its hostnames is back. */
         EXPECTED(100 * Time.MILLISECOND, 6_000, Seat.EXPECTED),
-        /** The box's lease may still be running. These probes hang, and each holds a connection. */
+        /** The box's lease may still be running. These probes hang or are held, and each takes a place at the edge. */
         WAITING(Time.SECOND, 600, Seat.WAITING);
 
         final long interval;
@@ -149,7 +149,7 @@ public final class Prober implements AutoCloseable {
 
         /** Whether a probe of this pace is still waiting for its answer. */
         boolean isAwaited() {
-            return pace != Pace.WAITING && open.contains(pace.seat);
+            return open.contains(pace.seat);
         }
 
         void probe(Seat seat) {
@@ -312,7 +312,9 @@ public final class Prober implements AutoCloseable {
             if (!pair.done && pair.pace == pace) {
                 pair.schedule(now + pace.interval);
                 Seat seat = isFree(pace.seat) && !pair.isAwaited() ? pace.seat : Seat.SPARE;
-                if (isFree(seat) && edges.up().contains(pair.edge)) {
+                if (isFree(seat)
+                        && (pace != Pace.WAITING || seat != Seat.SPARE)
+                        && edges.up().contains(pair.edge)) {
                     pair.probe(seat);
                     sent++;
                 }

@@ -1,13 +1,15 @@
 package lamplighter.drill.observe;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Time;
-import lamplighter.drill.scenario.Attachment.Edge;
 import lamplighter.drill.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +30,14 @@ final class Traffic implements AutoCloseable {
     private final LongAdder sent = new LongAdder();
     private final LongAdder failed = new LongAdder();
     private final LongAdder slowReads = new LongAdder();
+    private double rps;
 
     Traffic(Scenario.Traffic shape, Popularity popularity, Edges edges, long seed) {
         this.shape = shape;
         this.popularity = popularity;
         this.edges = edges;
         random = new Random(~seed);
+        rps = shape.rps();
         senders = new Senders(
                 Math.round((shape.rps() + surveyRps(shape)) * Time.seconds(TIMEOUT)), Senders.descriptorLimit());
     }
@@ -53,9 +57,16 @@ final class Traffic implements AutoCloseable {
             slowReads.reset();
             run(Time.NEVER, Time.now() + Time.SECOND, share);
             settle();
-            share *= slowReads.sum() <= share * (shape.rps() + surveyRps(shape)) / 20 ? 2 : 1;
+            share *= slowReads.sum() <= share * (rps + surveyRps(shape)) / 20 ? 2 : 1;
         }
         senders.setWarmingUp(false);
+    }
+
+    /** Measures the edges' peak, and takes the scenario's share of it as the rate. */
+    Note.Peak loadToShareOfPeak(Supplier<Duration> edgeCpuTime) throws InterruptedException {
+        Note.Peak peak = new PeakMeter(popularity, edges).measure(edgeCpuTime);
+        rps = shape.shareOfPeak() * peak.rps();
+        return peak;
     }
 
     /** Sends a share of the rate from now until {@code end}. Requests before {@code start} are not counted. */
@@ -67,7 +78,7 @@ final class Traffic implements AutoCloseable {
         long requests = 0;
         long surveys = 0;
         while (true) {
-            long requestDue = shape.rps() == 0 ? Time.NEVER : began + Time.of(requests / (share * shape.rps()));
+            long requestDue = rps == 0 ? Time.NEVER : began + Time.of(requests / (share * rps));
             long surveyDue = began + Time.of(surveys / (share * surveyRps(shape)));
             long due = Math.min(end, Math.min(requestDue, surveyDue));
             Time.sleepUntil(due);
@@ -93,12 +104,11 @@ final class Traffic implements AutoCloseable {
         if (hostname == null) {
             return;
         }
-        List<Edge> up = edges.up();
-        List<Edge> choices = up.isEmpty() ? edges.all() : up;
+
         if (kind == Kind.WRITE) {
             written.add(hostname);
         }
-        edges.ask(senders, TIMEOUT, due, kind, choices.get(random.nextInt(choices.size())), hostname, exchange -> {
+        edges.ask(senders, TIMEOUT, due, kind, edges.any(random), hostname, exchange -> {
             if (counted && !exchange.ok() && !exchange.answer().lostByDrill()) {
                 failed.increment();
             }

@@ -1,5 +1,6 @@
 package lamplighter.drill.record;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Locale;
 
 /**
@@ -9,7 +10,7 @@ import java.util.Locale;
  */
 public record Exchange(long sent, long done, Kind kind, String edge, String hostname, Answer answer) {
 
-    /** Why a request was sent. All but a {@code WRITE} are {@code GET /}. */
+    /** Why a request was sent. A {@code WRITE} is {@code POST /}, and the other brief ones are {@code GET /}. */
     public enum Kind {
         /** The scenario's traffic. */
         READ,
@@ -17,7 +18,20 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
         /** A hostname drawn evenly, to estimate how many are dark. */
         SURVEY,
         /** A hostname that a fault may have darkened. */
-        PROBE
+        PROBE,
+        /** A request that the app answers only after some seconds. */
+        POLL,
+        /** A reply that comes in parts. It succeeds if they all do. */
+        STREAM,
+        /** A WebSocket from its opening to its end. Its status is the code of the close frame, if one came. */
+        WEBSOCKET,
+        /** One message on a WebSocket, and its echo. */
+        MESSAGE;
+
+        /** Whether it is, or is part of, a request that stays open by design, and so says nothing of dark time. */
+        public boolean isLong() {
+            return this == POLL || this == STREAM || this == WEBSOCKET || this == MESSAGE;
+        }
     }
 
     /**
@@ -25,8 +39,10 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
      *
      * @param status the HTTP status, or one of the constants here
      * @param refusal the {@code Lamplighter-Refused} header, or empty
+     * @param startMs how long this run of the app took to start, by its own account; 0 if it does not say
      */
-    public record Answer(int status, String refusal, String app, String box, long generation, long count) {
+    public record Answer(
+            int status, String refusal, String app, String box, long generation, long count, long startMs) {
         /** The edge took no connection. */
         public static final int NOT_SENT = -1;
 
@@ -39,8 +55,23 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
         /** It may have been sent, but the drill could not wait for the reply. */
         public static final int ABANDONED = -3;
 
+        /** A stream ended early, or a WebSocket without a close frame. */
+        public static final int CUT = -4;
+
         public static Answer failed(int status, String refusal) {
-            return new Answer(status, refusal, "", "", -1, -1);
+            return new Answer(status, refusal, "", "", -1, -1, 0);
+        }
+
+        /** The body of a 200. */
+        public static Answer of(JsonNode body) {
+            return new Answer(
+                    200,
+                    "",
+                    body.path("app").asText(),
+                    body.path("box").asText(),
+                    body.path("generation").asLong(-1),
+                    body.path("count").asLong(-1),
+                    body.path("start_ms").asLong());
         }
 
         public boolean ok() {
@@ -61,6 +92,7 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
             return switch (status) {
                 case NOT_SENT -> "no_connection";
                 case NO_REPLY -> "no_reply";
+                case CUT -> "cut";
                 default -> (status + " " + refusal).strip();
             };
         }
@@ -77,7 +109,7 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
     String toLine() {
         return sent + "\t" + done + "\t" + kind.name().toLowerCase(Locale.ROOT) + "\t" + edge + "\t" + hostname + "\t"
                 + answer.status + "\t" + cell(answer.refusal) + "\t" + cell(answer.app) + "\t" + cell(answer.box) + "\t"
-                + answer.generation + "\t" + answer.count;
+                + answer.generation + "\t" + answer.count + "\t" + answer.startMs;
     }
 
     static Exchange fromLine(String line) {
@@ -94,7 +126,8 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
                         cells[7],
                         cells[8],
                         Long.parseLong(cells[9]),
-                        Long.parseLong(cells[10])));
+                        Long.parseLong(cells[10]),
+                        Long.parseLong(cells[11])));
     }
 
     private static String cell(String text) {

@@ -14,6 +14,7 @@ import lamplighter.drill.scenario.Role;
     @JsonSubTypes.Type(value = Note.Started.class, name = "started"),
     @JsonSubTypes.Type(value = Note.Ended.class, name = "ended"),
     @JsonSubTypes.Type(value = Note.Step.class, name = "step"),
+    @JsonSubTypes.Type(value = Note.Peak.class, name = "peak"),
     @JsonSubTypes.Type(value = Note.Slots.class, name = "slots"),
     @JsonSubTypes.Type(value = Note.Fault.class, name = "fault"),
     @JsonSubTypes.Type(value = Note.Lifted.class, name = "lifted"),
@@ -64,6 +65,9 @@ public sealed interface Note {
         public static final String IMPORT = "import";
         public static final String EDGE_SERVING = "edge_serving";
     }
+
+    /** The most requests a second that the edges carried, and the cores that they used for it. */
+    record Peak(long rps, double edgeCores) implements Note {}
 
     /** Which binding object holds each of these hostnames. */
     record Slots(Map<String, Integer> slots) implements Note {}

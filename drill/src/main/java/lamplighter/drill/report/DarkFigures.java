@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import lamplighter.drill.history.Distribution;
 import lamplighter.drill.history.Fault;
@@ -48,25 +49,30 @@ final class DarkFigures implements Figures {
                         .put("event", event)
                         .put("do", group.getFirst().fault.action().toString())
                         .put("at_s", run.second(group.getFirst().fault.at()))
-                        .setAll(darkTimes(group)));
+                        .<ObjectNode>setAll(darkTimes(group))
+                        .set("histograms_ms", histograms(group)));
         report.put("all_rebound_s", allRebound(stopped));
     }
 
     private ObjectNode darkTimes(List<DarkTimes.Victim> victims) {
-        var dark = new Distribution();
-        var least = new Distribution();
+
         var resolution = new Distribution();
         int neverBack = 0;
         for (DarkTimes.Victim victim : victims) {
             for (DarkTimes.Pair pair : victim.pairs) {
-                dark.add(pair.darkTime());
-                least.add(pair.leastDarkTime());
+
                 resolution.add(pair.resolution);
                 neverBack += pair.neverBack() ? 1 : 0;
             }
         }
-        ObjectNode json = dark.toJson();
-        json.set("at_least", least.toJson().without("samples"));
+        ObjectNode json = over(victims, DarkTimes.Pair::darkTime).toJson();
+        json.set(
+                "beyond_app_start",
+                over(victims, DarkFigures::beyondAppStart).toJson().without("samples"));
+        json.set("app_start", over(victims, pair -> pair.appStart).toJson().without("samples"));
+        json.set(
+                "at_least",
+                over(victims, DarkTimes.Pair::leastDarkTime).toJson().without("samples"));
         return json.put(
                         "probed_one_in",
                         victims.stream()
@@ -79,6 +85,24 @@ final class DarkFigures implements Figures {
                 .put("never_back", neverBack)
                 .put("probe_gap_p99", resolution.percentile(0.99))
                 .put("all_rebound_s", allRebound(victims));
+    }
+
+    private static ObjectNode histograms(List<DarkTimes.Victim> victims) {
+        ObjectNode json = Json.MAPPER.createObjectNode();
+        json.set("dark", over(victims, DarkTimes.Pair::darkTime).histogram());
+        json.set("at_least", over(victims, DarkTimes.Pair::leastDarkTime).histogram());
+        return json.set(
+                "beyond_app_start", over(victims, DarkFigures::beyondAppStart).histogram());
+    }
+
+    private static long beyondAppStart(DarkTimes.Pair pair) {
+        return Math.max(0, pair.darkTime() - pair.appStart);
+    }
+
+    private static Distribution over(List<DarkTimes.Victim> victims, ToLongFunction<DarkTimes.Pair> figure) {
+        var spans = new Distribution();
+        victims.forEach(victim -> victim.pairs.forEach(pair -> spans.add(figure.applyAsLong(pair))));
+        return spans;
     }
 
     /** The longest time from a fault until the store had a new owner for one of the bindings that it orphaned. */

@@ -13,20 +13,19 @@ import lamplighter.drill.record.Time;
 
 /**
  * How many hostnames were dark in each second, and the sum of that. A victim's hostnames are counted from their probes.
- * For all the others, as in an outage or a handover, the even survey gives an estimate.
+ * For all the others, as in an outage or a handover, the even survey gives an estimate. So it does for the sum that leaves waiting out,
+ * since an edge may hold some requests for a dark hostname and fail others.
  */
 final class DarkHostnames implements Figures {
     private final Run run;
     private final DarkTimes darkness;
     private final List<Exchange> badSurveys = new ArrayList<>();
     private final double[] withWaiting;
-    private final double[] withoutWaiting;
 
     DarkHostnames(Run run, DarkTimes darkness) {
         this.run = run;
         this.darkness = darkness;
         withWaiting = new double[(int) Math.ceilDiv(run.length(), Time.SECOND)];
-        withoutWaiting = new double[withWaiting.length];
     }
 
     @Override
@@ -49,16 +48,21 @@ final class DarkHostnames implements Figures {
             for (DarkTimes.Pair pair : victim.pairs) {
                 String key = pair.hostname + " " + pair.edge;
                 Span dark = pair.dark();
-                count(Math.max(dark.from(), countedUntil.getOrDefault(key, 0L)), dark.to(), weight, pair.onlyWaited());
+                count(Math.max(dark.from(), countedUntil.getOrDefault(key, 0L)), dark.to(), weight);
                 countedUntil.merge(key, dark.to(), Math::max);
             }
         }
-        double weight = run.setup().hostnames() / run.setup().surveyRps();
+
         for (Exchange survey : badSurveys) {
             if (!isCountedByProbes(survey)) {
-                add(survey.sent(), weight, survey.ok());
+                add(survey.sent(), surveyWeight());
             }
         }
+    }
+
+    /** The hostname-seconds that one request of the survey stands for. */
+    private double surveyWeight() {
+        return run.setup().hostnames() / run.setup().surveyRps();
     }
 
     /** Also true for a hostname that was left out of the sample: those in the sample stand for it. */
@@ -67,18 +71,17 @@ final class DarkHostnames implements Figures {
         return slot != null && darkness.wasDark(slot, survey.hostname(), survey.sent());
     }
 
-    private void count(long from, long to, double hostnames, boolean onlyWaited) {
+    private void count(long from, long to, double hostnames) {
         for (long at = Math.max(from, run.start()); at < to; ) {
             long next = Math.min(to, at + Time.SECOND - (at - run.start()) % Time.SECOND);
-            add(at, hostnames * (next - at) / Time.SECOND, onlyWaited);
+            add(at, hostnames * (next - at) / Time.SECOND);
             at = next;
         }
     }
 
-    private void add(long at, double hostnameSeconds, boolean onlyWaited) {
+    private void add(long at, double hostnameSeconds) {
         int second = (int) ((at - run.start()) / Time.SECOND);
         withWaiting[second] += hostnameSeconds;
-        withoutWaiting[second] += onlyWaited ? 0 : hostnameSeconds;
     }
 
     double[] bySecond() {
@@ -91,6 +94,9 @@ final class DarkHostnames implements Figures {
                 .put("waiting_counted", Math.round(Arrays.stream(withWaiting).sum()))
                 .put(
                         "waiting_not_counted",
-                        Math.round(Arrays.stream(withoutWaiting).sum()));
+                        Math.round(surveyWeight()
+                                * badSurveys.stream()
+                                        .filter(survey -> !survey.ok())
+                                        .count()));
     }
 }

@@ -51,7 +51,6 @@ final class DarkTimes implements Reader {
 
         private long lastAnswer;
         private boolean noticed;
-        private boolean refused;
 
         Victim(Fault fault, List<Tenure> tenures) {
             this.fault = fault;
@@ -69,6 +68,9 @@ final class DarkTimes implements Reader {
         final String edge;
         long backAt = Time.NEVER;
         boolean moved;
+
+        /** How long the app took to start on its new box, by its own account. */
+        long appStart;
 
         /** The time between sending the last request that failed and the one that succeeded. */
         long resolution;
@@ -120,17 +122,11 @@ final class DarkTimes implements Reader {
             return backAt == Time.NEVER && since + TIME_TO_ASK < run.end() && lastUnservedAt < since;
         }
 
-        /** Whether its requests only waited: none was turned away, and the same owner answered in the end. */
-        boolean onlyWaited() {
-            return !victim.refused && !moved && !neverBack();
-        }
-
         private void see(Exchange exchange) {
             Fault fault = victim.fault;
             boolean afterFault = exchange.sent() >= fault.at();
             if (afterFault && (!exchange.ok() || (exchange.kind() != Kind.WRITE && exchange.took() > WAITED))) {
                 victim.noticed = true;
-                victim.refused |= !exchange.ok() && exchange.answer().status() > 0;
             }
             if (!exchange.ok()) {
                 lastFailureSent = Math.max(lastFailureSent, exchange.sent());
@@ -140,6 +136,7 @@ final class DarkTimes implements Reader {
             moved = exchange.answer().generation() > tenure.generation();
             if (moved || exchange.done() >= fault.span().to()) {
                 backAt = exchange.done();
+                appStart = moved ? exchange.answer().startMs() * Time.MILLISECOND : 0;
                 // A request that was already waiting when the hostname could first be back saw the very moment.
                 heldUntil = exchange.sent() <= couldBeBackAt() ? backAt : 0;
                 resolution = Math.max(0, exchange.sent() - Math.max(lastFailureSent, fault.at()));

@@ -33,6 +33,7 @@ public record Report(ObjectNode json, String timeline) {
                 new DarkFigures(run, darkness),
                 darkHostnames,
                 new RequestFigures(run, history),
+                new FailureFigures(run, history),
                 new OutageFigures(run, history),
                 new OwnershipFigures(run, history),
                 new StartFigures(run, history),

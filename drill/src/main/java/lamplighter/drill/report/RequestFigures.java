@@ -8,7 +8,9 @@ import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
+import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Time;
+import org.jspecify.annotations.Nullable;
 
 /** The scenario's traffic: what failed and why, and how long the rest took, above all those that met a handover. */
 final class RequestFigures implements Figures {
@@ -21,6 +23,7 @@ final class RequestFigures implements Figures {
     private long probes;
     private long lost;
     private long lostProbes;
+    private Note.@Nullable Peak peak;
 
     private static final class Tally {
         final Distribution latency = new Distribution();
@@ -31,6 +34,13 @@ final class RequestFigures implements Figures {
     RequestFigures(Run run, OwnershipHistory history) {
         this.run = run;
         this.history = history;
+    }
+
+    @Override
+    public void note(Note note) {
+        if (note instanceof Note.Peak measured) {
+            peak = measured;
+        }
     }
 
     @Override
@@ -87,6 +97,9 @@ final class RequestFigures implements Figures {
                 .put("dropped_by_drill", lost)
                 .put("probes_and_surveys_dropped_by_drill", lostProbes)
                 .put("drill_send_lag_max_s", Time.seconds(run.sendLag()));
+        if (peak != null) {
+            report.putObject("edge_peak").put("rps", peak.rps()).put("edge_cores", Figures.rounded(peak.edgeCores()));
+        }
         failures.forEach(requests.putObject("failures")::put);
         requests.set("read_latency_s", reads.latency.toJson());
         requests.set("write_latency_s", writes.latency.toJson());

@@ -53,6 +53,13 @@ final class Verdict {
         line(
                 "requests",
                 "{/requests/sent} sent; {/requests/failed_reads} reads and {/requests/failed_writes} writes failed");
+        line(
+                "",
+                "victims lost {/failed/victims/reads} reads, {/failed/victims/writes} writes and {/failed/victims/long} long requests");
+        line(
+                "",
+                "bystanders lost {/failed/bystanders/reads} reads, {/failed/bystanders/writes} writes and {/failed/bystanders/long} long requests");
+        line("", "the edges' peak was {/edge_peak/rps} a second, on {/edge_peak/edge_cores} cores");
         line("", "reads took {/requests/read_latency_s/p50} s at p50 and {/requests/read_latency_s/p99} s at p99");
         line("", "reads that met a handover took {/requests/read_latency_in_handover_s/p99} s at p99");
         line("moves", "{/moves} hostnames, {/moves_by_cause/other} of them neither from a victim nor to a newcomer");
@@ -112,6 +119,9 @@ final class Verdict {
                 "",
                 "the true p99 is at least {@at_least/p99} s; 1 hostname in {@probed_one_in} was probed"
                         .replace("@", path));
+        if (report.at(path + "app_start/max").asDouble() > 0) {
+            line("", "beyond the app's own start: p50 {@p50} s, p99 {@p99} s".replace("@", path + "beyond_app_start/"));
+        }
         if (report.at(path + "unmeasured").asLong() > 0) {
             line(
                     "WARNING",

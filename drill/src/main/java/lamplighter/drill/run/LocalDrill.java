@@ -18,11 +18,14 @@ import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Attachment.Edge;
 import lamplighter.drill.scenario.Role;
 import lamplighter.drill.scenario.Scenario;
-import org.jspecify.annotations.Nullable;
 
-/** Runs a scenario on processes of this machine, and leaves its record. */
-public record LocalDrill(
-        Path launcher, Layout layout, @Nullable Path appCommand, RecordDir dir, PrintWriter progressOut) {
+/**
+ * Runs a scenario on processes of this machine, and leaves its record.
+ *
+ * @param ownLauncher starts the store, which is part of the instrument
+ * @param launcher starts what is measured
+ */
+public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordDir dir, PrintWriter progressOut) {
     private static final long SERVING_PERIOD = 20 * Time.SECOND;
 
     /** The store and the drill read one clock, but the audit log drops the microseconds. */
@@ -33,7 +36,7 @@ public record LocalDrill(
         List<String> hostnames = DrillContext.hostnames(0, scenario.hostnames());
         try (var recorder = new Recorder(dir)) {
             var progress = new Progress(progressOut, recorder);
-            try (var fleet = new Fleet(launcher, layout, appCommand, dir, progress::trouble);
+            try (var fleet = new Fleet(ownLauncher, launcher, layout, dir, progress::trouble);
                     var observer =
                             new Observer(recorder, edges(fleet), hostnames, scenario.traffic(), scenario.seed(), "");
                     var storeMeter = fleet.meterStore(recorder);
@@ -49,7 +52,17 @@ public record LocalDrill(
     private static void play(DrillContext stage, StoreMeter storeMeter) throws InterruptedException {
         var processMeter = new ProcessMeter(stage.fleet(), stage.recorder());
         stage.progress().say("every hostname is bound; warming up");
+        if (stage.scenario().apps() != null) {
+            stage.observer().wakeAll();
+        }
         stage.observer().warmUp();
+        if (stage.scenario().traffic().shareOfPeak() > 0) {
+            Note.Peak peak =
+                    stage.observer().loadToShareOfPeak(() -> stage.fleet().cpuTime(Role.EDGE));
+            stage.progress()
+                    .say("the edges carry %,d requests a second at most, on %.2f cores"
+                            .formatted(peak.rps(), peak.edgeCores()));
+        }
         long start = Time.now() + Observer.LEAD_IN;
         stage.progress().startsAt(start);
         new EventPlayer(stage).play(start);

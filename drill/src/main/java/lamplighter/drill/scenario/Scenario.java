@@ -1,6 +1,7 @@
 package lamplighter.drill.scenario;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,17 +20,30 @@ public record Scenario(
         Traffic traffic,
         double durationS,
         Map<String, String> settings,
+        @Nullable Apps apps,
+        int edgeCores,
         List<Event> events) {
+    /** Real apps: each box's {@code --app-command} and {@code --app-prepare}. */
+    public record Apps(Path command, @Nullable Path prepare) {}
 
     /** The latencies of a put, and the throttle (0 for none). */
     public record Store(int latencyP50Ms, int latencyP99Ms, int maxRps) {}
 
-    /** Requests at a fixed rate, drawn from a Zipf distribution over the hostnames. */
+    /**
+     * Requests at a fixed rate, drawn from a Zipf distribution over the hostnames.
+     *
+     * @param shareOfPeak if above 0, the rate is this share of the most that the edges carry, and {@code rps} only warms up
+     * @param polls how many long polls are open at all times; so for {@code streams} and {@code websockets}
+     */
     public record Traffic(
             double rps,
             double zipf,
             double writeShare,
-            @Nullable Double hotSetShiftsEveryS) {}
+            @Nullable Double hotSetShiftsEveryS,
+            double shareOfPeak,
+            int polls,
+            int streams,
+            int websockets) {}
 
     /** Numbers that the action does not take are 0. */
     public record Event(
@@ -72,11 +86,23 @@ public record Scenario(
         return pools.values().stream().mapToInt(Integer::intValue).sum();
     }
 
-    /** This scenario with another seed, and with {@code moreSettings} laid over its own. */
-    public Scenario with(long otherSeed, Map<String, String> moreSettings) {
+    /** This scenario with another seed and other apps, and with {@code moreSettings} laid over its own. */
+    public Scenario with(long otherSeed, @Nullable Apps otherApps, Map<String, String> moreSettings) {
         var merged = new LinkedHashMap<>(settings);
         merged.putAll(moreSettings);
         return new Scenario(
-                about, otherSeed, pools, hostnames, edges, clockSkewS, store, traffic, durationS, merged, events);
+                about,
+                otherSeed,
+                pools,
+                hostnames,
+                edges,
+                clockSkewS,
+                store,
+                traffic,
+                durationS,
+                merged,
+                otherApps,
+                edgeCores,
+                events);
     }
 }

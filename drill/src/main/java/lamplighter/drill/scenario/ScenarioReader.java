@@ -18,6 +18,7 @@ public final class ScenarioReader {
     private static final int MOST_RPS = 1_000_000;
     private static final Pattern POOL_NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,39}");
 
+    private final Path file;
     private final Fields root;
     private final double durationS;
     private final int edges;
@@ -39,7 +40,10 @@ public final class ScenarioReader {
                         "traffic",
                         "duration_s",
                         "settings",
+                        "apps",
+                        "edge_cores",
                         "events");
+        this.file = file;
         durationS = root.number("duration_s", 1, LONGEST_S);
         edges = root.whole("edges", 1, 100);
     }
@@ -65,7 +69,15 @@ public final class ScenarioReader {
                 traffic(root.object("traffic")),
                 durationS,
                 settings(),
+                root.has("apps") ? apps(root.object("apps").allowing("command", "prepare")) : null,
+                root.has("edge_cores") ? root.whole("edge_cores", 1, 1024) : 0,
                 events);
+    }
+
+    private Scenario.Apps apps(Fields apps) {
+        return new Scenario.Apps(
+                file.resolveSibling(apps.text("command")),
+                apps.has("prepare") ? file.resolveSibling(apps.text("prepare")) : null);
     }
 
     private void readPools() {
@@ -95,12 +107,16 @@ public final class ScenarioReader {
 
     static Scenario.Traffic traffic(Fields traffic) {
         String shifts = "hot_set_shifts_every_s";
-        traffic.allowing("rps", "zipf", "write_share", shifts);
+        traffic.allowing("rps", "zipf", "write_share", shifts, "share_of_peak", "polls", "streams", "websockets");
         return new Scenario.Traffic(
                 traffic.number("rps", 0, MOST_RPS),
                 traffic.number("zipf", 0, 10),
                 traffic.number("write_share", 0, 1),
-                traffic.has(shifts) ? traffic.number(shifts, 0.1, LONGEST_S) : null);
+                traffic.has(shifts) ? traffic.number(shifts, 0.1, LONGEST_S) : null,
+                traffic.has("share_of_peak") ? traffic.number("share_of_peak", 0, 1) : 0,
+                traffic.has("polls") ? traffic.whole("polls", 0, 1000) : 0,
+                traffic.has("streams") ? traffic.whole("streams", 0, 1000) : 0,
+                traffic.has("websockets") ? traffic.whole("websockets", 0, 1000) : 0);
     }
 
     private Map<String, String> settings() {

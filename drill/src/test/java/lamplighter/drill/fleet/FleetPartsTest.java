@@ -77,9 +77,9 @@ class FleetPartsTest {
     @Test
     void closingEndsFrozenProcessesAndTheirChildren(@TempDir Path logs) throws Exception {
         List<ProcessHandle> family;
-        try (var launcher = new Launcher(Path.of("/bin/sh"), logs, Map.of())) {
-            ProcessHandle parent =
-                    launcher.start("sh", List.of("-c", "sleep 100 & wait")).toHandle();
+        try (var launcher = new Launcher(logs, Map.of())) {
+            ProcessHandle parent = launcher.start("sh", List.of("/bin/sh", "-c", "sleep 100 & wait"))
+                    .toHandle();
             while (parent.children().findAny().isEmpty()) {
                 Time.sleep(10 * Time.MILLISECOND);
             }

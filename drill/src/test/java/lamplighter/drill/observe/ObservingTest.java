@@ -153,7 +153,7 @@ class ObservingTest {
                         recorder,
                         List.of(new Edge("edge", edge.address(), edge.address())),
                         hostnames,
-                        new Scenario.Traffic(0, 1, 0, null),
+                        new Scenario.Traffic(0, 1, 0, null, 0, 0, 0, 0),
                         1,
                         "");
                 var sentinels = new VictimDetector(observer, 1)) {

@@ -48,7 +48,7 @@ class FiguresTest {
     void darkTimeRunsFromTheDeathToTheFirstSuccessAndSplitsIntoSteps() throws IOException {
         JsonNode report = Story.ofFailover()
                 .rosterDrops(18.7)
-                .ask(10.4, 10.6, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0))
+                .ask(10.4, 10.6, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0, 0))
                 .ask(19.1, 19.11, Kind.PROBE, REFUSED)
                 .get(19.29, "b", 2, 0)
                 .get(25, "b", 2, 0)
@@ -69,6 +69,49 @@ class FiguresTest {
         assertThat(figure(report, "/dark_hostname_s/waiting_counted")).isEqualTo(9);
         assertThat(figure(report, "/moves_by_cause/from_victims")).isEqualTo(1);
         assertThat(figure(report, "/seals/of_healthy_boxes")).isZero();
+    }
+
+    @Test
+    void theAppsOwnStartIsTakenOffTheDarkTime() throws IOException {
+        JsonNode report = Story.ofFailover()
+                .ask(11, 21, Kind.PROBE, new Answer(200, "", SHOP, "b", 2, 0, 1_900))
+                .judge(dir)
+                .json();
+
+        assertThat(figure(report, "/dark_s/p99")).isEqualTo(10.5);
+        assertThat(figure(report, "/dark_s/beyond_app_start/p99")).isEqualTo(8.6);
+        assertThat(figure(report, "/dark_by_event/0/histograms_ms/beyond_app_start/8600"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aFailureIsAVictimsOnlyFromItsBoxsFaultUntilItCouldBeBack() throws IOException {
+        JsonNode report = Story.ofFailover()
+                .ask(5, 5.1, Kind.READ, REFUSED)
+                .ask(10.4, 18, Kind.READ, Answer.failed(502, ""))
+                .ask(19.1, 19.2, Kind.WRITE, REFUSED)
+                .ask(12, 12.1, Kind.PROBE, REFUSED)
+                .ask(9, 18, Kind.WEBSOCKET, Answer.failed(Answer.CUT, ""))
+                .ask(30, 31, Kind.WEBSOCKET, Answer.failed(1012, ""))
+                .ask(40, 40.1, Kind.READ, REFUSED)
+                .fault(60, Action.POWER_OFF, "edge")
+                .ask(59.9, 90, Kind.READ, Answer.failed(Answer.NO_REPLY, ""))
+                .judge(dir)
+                .json();
+
+        assertThat(report.at("/failed/victims")).hasToString("{\"reads\":1,\"writes\":1,\"long\":1}");
+        assertThat(report.at("/failed/bystanders")).hasToString("{\"reads\":2,\"writes\":0,\"long\":0}");
+        assertThat(figure(report, "/failed/faulted_edges/reads")).isEqualTo(1);
+        assertThat(figure(report, "/failed_by_event/0/victims_rps")).isEqualTo(0.05);
+    }
+
+    @Test
+    void anEchoFromASealedBoxBreaksAPromiseLikeAnyOtherAnswer() throws IOException {
+        Report report = Story.ofFailover()
+                .ask(25, 25.1, Kind.MESSAGE, new Answer(200, "", SHOP, "a", 1, 0, 0))
+                .judge(dir);
+
+        assertThat(report.json().at("/violations/0/checker").asText()).isEqualTo("only_the_owner_answers");
     }
 
     @Test
@@ -123,7 +166,7 @@ class FiguresTest {
     void aLateProbeGivesBoundsAndAHeldOneTheMoment() throws IOException {
         JsonNode late = Story.ofFailover().get(29.99, "b", 2, 0).judge(dir).json();
         JsonNode held = Story.ofFailover()
-                .ask(18.9, 30, Kind.PROBE, new Answer(200, "", SHOP, "b", 2, 0))
+                .ask(18.9, 30, Kind.PROBE, new Answer(200, "", SHOP, "b", 2, 0, 0))
                 .judge(dir)
                 .json();
 
@@ -135,7 +178,7 @@ class FiguresTest {
 
     @Test
     void theDrillsOwnLossesAndALaterHiccupDoNotProlongAnOutageButAFailureOrARelapseDoes() throws IOException {
-        var served = new Answer(200, "", SHOP, "a", 1, 0);
+        var served = new Answer(200, "", SHOP, "a", 1, 0, 0);
         Story story = Story.ofOutage()
                 .ask(17, 23, Kind.READ, served)
                 .ask(22.9, 23.5, Kind.READ, served)
@@ -170,7 +213,7 @@ class FiguresTest {
     @Test
     void anOutageShowsTheLongestWaitAndWhenAllWasServedAgain() throws IOException {
         JsonNode report = Story.ofOutage()
-                .ask(17, 23.5, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0))
+                .ask(17, 23.5, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0, 0))
                 .ask(16, 21, Kind.READ, REFUSED)
                 .judge(dir)
                 .json();
@@ -186,7 +229,7 @@ class FiguresTest {
     void anOutageEndsWithTheFirstStoredBeatIfThatComesBeforeItsAnnouncedEnd() throws IOException {
         JsonNode report = Story.ofOutage()
                 .beats("a", 21, 21)
-                .ask(17, 23, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0))
+                .ask(17, 23, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0, 0))
                 .judge(dir)
                 .json();
 

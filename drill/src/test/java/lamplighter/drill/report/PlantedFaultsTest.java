@@ -62,7 +62,7 @@ class PlantedFaultsTest {
 
     @Test
     void aSlowAnswerFromTheOldOwnerIsNoFall() throws IOException {
-        Story story = ofFailover().get(20, "b", 2, 0).ask(10, 21, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0));
+        Story story = ofFailover().get(20, "b", 2, 0).ask(10, 21, Kind.READ, new Answer(200, "", SHOP, "a", 1, 0, 0));
         assertThat(brokenBy(story)).isEmpty();
     }
 
@@ -101,7 +101,7 @@ class PlantedFaultsTest {
 
     @Test
     void anotherAppAnswers() throws IOException {
-        assertThat(brokenBy(ofQuiet().ask(1, 2, Kind.READ, new Answer(200, "", "bank.test", "a", 1, 0))))
+        assertThat(brokenBy(ofQuiet().ask(1, 2, Kind.READ, new Answer(200, "", "bank.test", "a", 1, 0, 0))))
                 .containsExactly("only_the_owner_answers");
     }
 

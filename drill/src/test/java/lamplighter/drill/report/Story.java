@@ -151,11 +151,11 @@ final class Story {
     }
 
     Story get(double second, String box, long generation, long count) {
-        return ask(second, second + 0.01, Kind.READ, new Answer(200, "", SHOP, box, generation, count));
+        return ask(second, second + 0.01, Kind.READ, new Answer(200, "", SHOP, box, generation, count, 0));
     }
 
     Story post(double second, String box, long generation, long count) {
-        return ask(second, second + 0.05, Kind.WRITE, new Answer(200, "", SHOP, box, generation, count));
+        return ask(second, second + 0.05, Kind.WRITE, new Answer(200, "", SHOP, box, generation, count, 0));
     }
 
     Story ask(double sent, double done, Kind kind, Answer answer) {

@@ -1,5 +1,6 @@
 package lamplighter.simulator.scenario;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -12,7 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A file of {@code scenarios/}. Unknown fields and actions are errors. */
+/** A file of {@code scenarios/}. Unknown fields and actions are errors. Those about real programs and CPUs are skipped. */
+@JsonIgnoreProperties({"apps", "edge_cores"})
 public record Scenario(
         String about,
         long seed,
@@ -28,6 +30,7 @@ public record Scenario(
 
     public record Store(double latencyP50Ms, double latencyP99Ms, int maxRps) {}
 
+    @JsonIgnoreProperties({"share_of_peak", "polls", "streams", "websockets"})
     public record Traffic(
             double rps,
             double zipf,
