@@ -19,6 +19,8 @@ FIGURES = {
     "promises broken": "violations",
     "healthy boxes sealed": "seals.of_healthy_boxes",
     "drill's longest lag, s": "requests.drill_send_lag_max_s",
+    "machine's mean load": "machine.mean_load",
+    "machine saturated, s": "machine.saturated_s",
     "dropped by the drill": "requests.dropped_by_drill",
     "read latency p50, s": "requests.read_latency_s.p50",
     "edges' peak, rps": "edge_peak.rps",

@@ -80,7 +80,7 @@ public final class Fleet implements AutoCloseable {
                 "true"));
         launcher = new Launcher(dir.logs(), environment);
         if (scenario.edgeCores() > 0) {
-            // Every process but the edges inherits this.
+            // Every process inherits this, and so leaves the first cores free for confineEdges.
             String others = scenario.edgeCores() + "-" + (Runtime.getRuntime().availableProcessors() - 1);
             launcher.run(List.of(
                     "taskset",
@@ -120,6 +120,14 @@ public final class Fleet implements AutoCloseable {
 
     public List<Machine> machines(Role role) {
         return machines.stream().filter(machine -> machine.role() == role).toList();
+    }
+
+    /** Moves the edges to the cores that are kept for them, if any are. */
+    public void confineEdges() throws InterruptedException {
+        for (Machine edge : scenario.edgeCores() > 0 ? machines(Role.EDGE) : List.<Machine>of()) {
+            String pid = Long.toString(edge.running().orElseThrow().pid());
+            launcher.run(List.of("taskset", "-acp", "0-" + (scenario.edgeCores() - 1), pid));
+        }
     }
 
     /** The CPU time that the running processes of one role have used so far. */
@@ -165,8 +173,12 @@ public final class Fleet implements AutoCloseable {
 
     private Machine add(Role role, String pool, List<Node> nodes) {
         var arguments = new ArrayList<String>();
-        if (role == Role.EDGE && scenario.edgeCores() > 0) {
-            arguments.addAll(List.of("taskset", "-c", "0-" + (scenario.edgeCores() - 1)));
+        if (nodes.size() > 1) {
+            // As in a box of its own, only the quick compiler runs. The other would keep a core busy for minutes.
+            arguments.addAll(List.of(
+                    "env",
+                    "LAMPLIGHTER_JAVA_OPTS=-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=128m -Xms"
+                            + (128 + 4 * nodes.size()) + "m"));
         }
         arguments.add((role == Role.STORE ? ownProgram : program).toString());
         arguments.addAll(nodes.size() == 1 ? nodes.getFirst().arguments() : groupArguments(nodes));
@@ -205,7 +217,11 @@ public final class Fleet implements AutoCloseable {
 
     private Node edgeNode(String name, String pool) {
         Addresses.Host host = addresses.next();
-        return new Node(name, host, work.resolve(name), nodeArguments(Role.EDGE, name, pool, host), null);
+        List<String> arguments = nodeArguments(Role.EDGE, name, pool, host);
+        if (scenario.edgeCores() > 0) {
+            arguments.add("--threads=" + scenario.edgeCores());
+        }
+        return new Node(name, host, work.resolve(name), arguments, null);
     }
 
     private Node boxNode(String pool, int number) {

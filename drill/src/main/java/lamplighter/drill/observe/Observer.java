@@ -1,5 +1,7 @@
 package lamplighter.drill.observe;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -146,11 +148,18 @@ public final class Observer implements AutoCloseable {
         edges.up().forEach(edge -> readEach(edge, popularity.all()));
     }
 
-    /** From now on, the traffic is the scenario's share of what the edges carry at most. */
-    public Note.Peak loadToShareOfPeak(Supplier<Duration> edgeCpuTime) throws InterruptedException {
-        Note.Peak peak = traffic.loadToShareOfPeak(edgeCpuTime);
-        recorder.note(peak);
-        return peak;
+    public Note.Peak measurePeak(Supplier<Duration> edgeCpuTime) throws InterruptedException {
+        return new PeakMeter(popularity, edges).measure(edgeCpuTime);
+    }
+
+    /** Replaces the scenario's rate. */
+    public void setRate(double rps) {
+        traffic.setRate(rps);
+    }
+
+    /** The share of this machine's CPU that was in use since the last call. */
+    public static double machineLoad() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
     }
 
     private void readEach(Edge edge, List<String> hostnames) {

@@ -1,15 +1,14 @@
 package lamplighter.drill.observe;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -49,7 +48,10 @@ public final class Prober implements AutoCloseable {
         CLAIMED(2_000, Traffic.TIMEOUT),
         EXPECTED(2_000, Traffic.TIMEOUT),
         WAITING(1_200, Traffic.TIMEOUT),
-        /** Sent beside a probe that is still open, in case that one hangs on a dead box. */
+        /**
+         * Sent beside a probe that is still open, in case that one hangs on a dead box. Each that is open quadruples the
+         * pause before the next, or they would all fall on an app that is starting.
+         */
         SPARE(300, BRIEF);
 
         final int count;
@@ -117,9 +119,10 @@ public final class Prober implements AutoCloseable {
         final String hostname;
         final Edge edge;
         final long generation;
-        final Set<Seat> open = EnumSet.noneOf(Seat.class);
+        final List<Seat> open = new ArrayList<>();
         Pace pace;
         long due;
+        long lastSent;
         boolean done;
 
         Pair(Watch watch, String hostname, Edge edge, long generation) {
@@ -152,7 +155,13 @@ public final class Prober implements AutoCloseable {
             return open.contains(pace.seat);
         }
 
+        boolean wantsSpare(long now) {
+            return pace != Pace.WAITING
+                    && now + TICK - lastSent >= pace.interval << (2 * Collections.frequency(open, Seat.SPARE));
+        }
+
         void probe(Seat seat) {
+            lastSent = Time.now();
             taken.merge(seat, 1, Integer::sum);
             open.add(seat);
             edges.ask(http, seat.timeout, Time.now(), Kind.PROBE, edge, hostname, probe -> {
@@ -310,10 +319,10 @@ public final class Prober implements AutoCloseable {
                 && queue.element().due() <= now) {
             Pair pair = queue.remove().pair();
             if (!pair.done && pair.pace == pace) {
-                pair.schedule(now + pace.interval);
                 Seat seat = isFree(pace.seat) && !pair.isAwaited() ? pace.seat : Seat.SPARE;
+                pair.schedule(now + pace.interval);
                 if (isFree(seat)
-                        && (pace != Pace.WAITING || seat != Seat.SPARE)
+                        && (seat != Seat.SPARE || pair.wantsSpare(now))
                         && edges.up().contains(pair.edge)) {
                     pair.probe(seat);
                     sent++;

@@ -1,14 +1,11 @@
 package lamplighter.drill.observe;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import lamplighter.drill.record.Exchange.Kind;
-import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +16,8 @@ final class Traffic implements AutoCloseable {
     static final long TIMEOUT = 30 * Time.SECOND;
 
     private static final long LONGEST_WARM_UP = 60 * Time.SECOND;
+    private static final long COOLING_STEP = 3 * Time.SECOND;
+    private static final double ROOMY = 0.7;
     private static final long SLOW = 100 * Time.MILLISECOND;
 
     private final Senders senders;
@@ -48,7 +47,8 @@ final class Traffic implements AutoCloseable {
 
     /**
      * Doubles the rate step by step up to the full one, and repeats any step in which many reads were slow. Cold JVMs
-     * that met the full rate at once would build a queue that lasts well into the scenario.
+     * that met the full rate at once would build a queue that lasts well into the scenario. The full rate is
+     * then kept until their compilers leave the machine some room, if they do in time.
      */
     void warmUp() throws InterruptedException {
         long deadline = Time.now() + LONGEST_WARM_UP;
@@ -60,13 +60,14 @@ final class Traffic implements AutoCloseable {
             share *= slowReads.sum() <= share * (rps + surveyRps(shape)) / 20 ? 2 : 1;
         }
         senders.setWarmingUp(false);
+        Observer.machineLoad();
+        do {
+            run(Time.NEVER, Time.now() + COOLING_STEP, 1);
+        } while (Observer.machineLoad() > ROOMY && Time.now() < deadline);
     }
 
-    /** Measures the edges' peak, and takes the scenario's share of it as the rate. */
-    Note.Peak loadToShareOfPeak(Supplier<Duration> edgeCpuTime) throws InterruptedException {
-        Note.Peak peak = new PeakMeter(popularity, edges).measure(edgeCpuTime);
-        rps = shape.shareOfPeak() * peak.rps();
-        return peak;
+    void setRate(double otherRps) {
+        rps = otherRps;
     }
 
     /** Sends a share of the rate from now until {@code end}. Requests before {@code start} are not counted. */

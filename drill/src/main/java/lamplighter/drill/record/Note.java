@@ -23,6 +23,7 @@ import lamplighter.drill.scenario.Role;
     @JsonSubTypes.Type(value = Note.View.class, name = "view"),
     @JsonSubTypes.Type(value = Note.Serving.class, name = "serving"),
     @JsonSubTypes.Type(value = Note.BucketLoad.class, name = "bucket_load"),
+    @JsonSubTypes.Type(value = Note.MachineLoad.class, name = "machine_load"),
     @JsonSubTypes.Type(value = Note.Usage.class, name = "usage"),
     @JsonSubTypes.Type(value = Note.Gauges.class, name = "gauges"),
     @JsonSubTypes.Type(value = Note.Trouble.class, name = "trouble")
@@ -97,6 +98,9 @@ public sealed interface Note {
 
     /** The requests that reached the store between two moments. */
     record BucketLoad(long from, long to, long requests, long throttled, Map<String, Long> byKind) implements Note {}
+
+    /** The share of the machine's CPU that was in use since the last such note. */
+    record MachineLoad(long at, double busy) implements Note {}
 
     /** What one process and its guard use. */
     record Usage(long at, Role role, long pid, int nodes, long pssKib, long cpuMs, int threads, int descriptors)

@@ -1,6 +1,7 @@
 package lamplighter.drill.report;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,12 @@ import lamplighter.drill.scenario.Role;
  * processes. A box's figures include its guard; a group's are shared out among its boxes.
  */
 final class UsageFigures implements Figures {
+    private static final double SATURATED = 0.95;
     private static final double KIB_PER_MB = 1e6 / 1024;
 
     private final Map<Role, Map<Long, Life>> lives = new TreeMap<>();
+
+    private final List<Double> machineLoads = new ArrayList<>();
 
     private record Life(Note.Usage first, Note.Usage last) {
         double cores() {
@@ -28,7 +32,9 @@ final class UsageFigures implements Figures {
 
     @Override
     public void note(Note note) {
-        if (note instanceof Note.Usage usage) {
+        if (note instanceof Note.MachineLoad load) {
+            machineLoads.add(load.busy());
+        } else if (note instanceof Note.Usage usage) {
             lives.computeIfAbsent(usage.role(), _ -> new HashMap<>())
                     .merge(usage.pid(), new Life(usage, usage), (known, _) -> new Life(known.first(), usage));
         }
@@ -36,6 +42,20 @@ final class UsageFigures implements Figures {
 
     @Override
     public void writeTo(ObjectNode report) {
+        if (!machineLoads.isEmpty()) {
+            report.putObject("machine")
+                    .put(
+                            "mean_load",
+                            Figures.rounded(machineLoads.stream()
+                                    .mapToDouble(busy -> busy)
+                                    .average()
+                                    .orElse(0)))
+                    .put(
+                            "saturated_s",
+                            machineLoads.stream()
+                                    .filter(busy -> busy > SATURATED)
+                                    .count());
+        }
         ObjectNode usage = report.putObject("usage");
         lives.forEach((role, byPid) -> {
             List<Life> sampled = byPid.values().stream()

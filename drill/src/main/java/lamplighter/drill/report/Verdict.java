@@ -33,6 +33,7 @@ final class Verdict {
                     "",
                     "{/boxes_in_own_process} boxes in processes of their own, the rest up to {/boxes_per_process} in one");
         }
+        line("machine", "{/machine/mean_load} of its CPU in use; saturated for {/machine/saturated_s} s");
         line(
                 "start",
                 "all bound {/cold_start_s/total} s after the import began; a new edge serves in {/new_edge_s/max} s");

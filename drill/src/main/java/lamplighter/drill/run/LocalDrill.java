@@ -3,8 +3,10 @@ package lamplighter.drill.run;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import lamplighter.drill.fleet.Fleet;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.fleet.Machine;
@@ -56,12 +58,20 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
             stage.observer().wakeAll();
         }
         stage.observer().warmUp();
-        if (stage.scenario().traffic().shareOfPeak() > 0) {
-            Note.Peak peak =
-                    stage.observer().loadToShareOfPeak(() -> stage.fleet().cpuTime(Role.EDGE));
+        boolean atPeak = stage.scenario().traffic().shareOfPeak() > 0;
+        Supplier<Duration> edgeCpuTime = () -> stage.fleet().cpuTime(Role.EDGE);
+        if (atPeak) {
+            // A first round lets the edges compile their code while they have cores to spare.
+            stage.observer().measurePeak(edgeCpuTime);
+        }
+        stage.fleet().confineEdges();
+        if (atPeak) {
+            Note.Peak peak = stage.observer().measurePeak(edgeCpuTime);
+            stage.recorder().note(peak);
             stage.progress()
                     .say("the edges carry %,d requests a second at most, on %.2f cores"
                             .formatted(peak.rps(), peak.edgeCores()));
+            stage.observer().setRate(stage.scenario().traffic().shareOfPeak() * peak.rps());
         }
         long start = Time.now() + Observer.LEAD_IN;
         stage.progress().startsAt(start);
@@ -70,6 +80,10 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         stage.tasks().start(() -> {
             Time.sleepUntil(start);
             stage.tasks().every(Time.SECOND, storeMeter::read);
+            stage.tasks()
+                    .every(
+                            Time.SECOND,
+                            () -> stage.recorder().note(new Note.MachineLoad(Time.now(), Observer.machineLoad())));
             stage.tasks().every(Observer.USAGE_PERIOD, processMeter::read);
             stage.tasks().every(Observer.USAGE_PERIOD, stage.observer()::meterNodes);
             stage.tasks().every(SERVING_PERIOD, () -> {
