@@ -18,6 +18,8 @@ MAX_SKEW_S = 600
 APP_PORTS_PER_BOX = 80
 APP = Path(__file__).with_name("app.py")
 DRIVER = LAUNCHER.parents[1] / "examples" / "counter-app" / "driver.py"
+# The apps write to one log, in a folder that is the audit's own.
+SAME_USER = ["--app-user=root"] if os.geteuid() == 0 else []
 
 
 @dataclass(frozen=True)
@@ -92,7 +94,7 @@ class Fleet:
             by_driver = [f"--app-driver={DRIVER}", f"--app-env=DRIVER_PROGRAM={APP}"]
             by_driver.append(f"--app-env=DRIVER_DIR={self._options.out / 'disks' / 'driver'}")
             args += [
-                *(by_driver if driver else [f"--app-command={APP}"]),
+                *(by_driver if driver else [f"--app-command={APP}", *SAME_USER]),
                 f"--app-env=AUDIT_LOG={self._options.out / APP_LOG}",
                 f"--app-ports={first}-{first + APP_PORTS_PER_BOX - 1}",
                 "--idle-timeout=2s",

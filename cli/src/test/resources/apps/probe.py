@@ -3,7 +3,8 @@
 
 The app, and a child that does its best to get away, each append "APP BOX GENERATION ROLE PID NANOS" to the file
 PROBE_LOG every few milliseconds. An app named crash.* exits at once, mute.* never listens, stubborn.* ignores SIGTERM,
-and committer.* commits all the time and records the answers as the role "commit-STATUS".
+and committer.* commits all the time and records the answers as the role "commit-STATUS". The child of unmarked.* sheds
+the guard's mark, and workers.* has a worker in a process group of its own, which records being continued as "woke".
 """
 
 import base64
@@ -11,6 +12,7 @@ import hashlib
 import http.client
 import json
 import os
+import resource
 import signal
 import socketserver
 import subprocess
@@ -21,6 +23,7 @@ from http.server import BaseHTTPRequestHandler
 from urllib.parse import urlsplit
 
 TICK_S = 0.02
+RLIMIT_LOCKS = 10
 CHUNK = 1 << 16
 WEBSOCKET_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
 
@@ -40,6 +43,16 @@ def tick(log: str, who: str, role: str) -> None:
     while True:
         record(log, who, role)
         time.sleep(TICK_S)
+
+
+def start_worker(log: str, who: str) -> None:
+    """Like a server's worker that reloads on SIGHUP."""
+    worker = os.fork()
+    if worker == 0:
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+        signal.signal(signal.SIGCONT, lambda _signal, _frame: record(log, who, "woke"))
+        tick(log, who, "worker")
+    os.setpgid(worker, worker)
 
 
 def call_state_api(method: str, body: bytes | None = None) -> tuple[int, bytes]:
@@ -80,6 +93,8 @@ class Handler(BaseHTTPRequestHandler):
                 self._websocket()
             case ["state"]:
                 self._reply(*call_state_api("GET"))
+            case ["environment", pid]:
+                self._environment(int(pid))
             case ["exit"]:
                 os._exit(3)
             case _:
@@ -103,6 +118,15 @@ class Handler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
+
+    def _environment(self, pid: int) -> None:
+        """Says only whether that process's environment can be read."""
+        try:
+            os.close(os.open(f"/proc/{pid}/environ", os.O_RDONLY))
+        except PermissionError:
+            self._reply(403, b"")
+        else:
+            self._reply(200, b"")
 
     def _download(self, size: int) -> None:
         self.send_response(200)
@@ -151,6 +175,10 @@ def main() -> None:
     """Runs as the app or, given arguments, as the child that gets away."""
     if len(sys.argv) > 1:
         if os.fork() == 0:
+            if sys.argv[2].startswith("unmarked."):
+                record(sys.argv[1], sys.argv[2], "daemon")
+                time.sleep(0.5)  # Until it is an orphan.
+                resource.setrlimit(RLIMIT_LOCKS, (100, 100))
             tick(sys.argv[1], sys.argv[2], "daemon")
         return
     log, who = os.environ["PROBE_LOG"], identity()
@@ -160,6 +188,8 @@ def main() -> None:
         sys.exit(7)
     if who.startswith("stubborn."):
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    if who.startswith("workers."):
+        start_worker(log, who)
     if who.startswith("committer."):
         threading.Thread(target=commit_for_ever, args=(log, who), daemon=True).start()
     threading.Thread(target=tick, args=(log, who, "app"), daemon=True).start()

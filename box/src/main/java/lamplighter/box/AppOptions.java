@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import lamplighter.box.apps.AppTimeouts;
 import lamplighter.box.apps.Ports;
 import lamplighter.box.process.AppUser;
+import lamplighter.box.process.DelegatedCgroup;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.Durations;
 import lamplighter.node.HostPort;
@@ -47,7 +48,8 @@ final class AppOptions {
     @Option(
             names = "--app-user",
             paramLabel = "USER",
-            description = "Runs --app-command as this user. BASE+ gives each app its own id: BASE plus its port.")
+            description = "Runs --app-command as this user, or as BASE plus its port for BASE+"
+                    + " (default, for an agent that is root: a user for each app).")
     private @Nullable String user;
 
     @Option(
@@ -121,42 +123,53 @@ final class AppOptions {
         if (maxAwake < 1 || startTimeout.isZero()) {
             throw new IllegalArgumentException("--max-awake and --start-timeout must be more than zero");
         }
+        if (user != null && command == null) {
+            throw new IllegalArgumentException("--app-user goes only with --app-command");
+        }
         if (demo) {
-            appUser();
             return Optional.empty();
         }
+        String program;
+        AppUser appUser = null;
+        String cgroup = null;
         if (command != null) {
             List.of("prlimit", "setpriv").forEach(tool -> program("util-linux, which --app-command needs", tool));
+            program = program("--app-command", command);
+            appUser = appUser(program);
+            cgroup = DelegatedCgroup.claim().map(Path::toString).orElse(null);
+        } else {
+            program = program("--app-driver", Objects.requireNonNull(driver));
         }
         return Optional.of(new RunnerSettings(
                 command != null ? RunnerSettings.Kind.COMMAND : RunnerSettings.Kind.DRIVER,
-                command != null
-                        ? program("--app-command", command)
-                        : program("--app-driver", Objects.requireNonNull(driver)),
+                program,
                 identity,
-                appUser(),
-                environment(box),
+                appUser,
+                cgroup,
+                environment(box, appUser == null || appUser.isRoot()),
                 data.toAbsolutePath().resolve("driver").toString(),
                 startTimeout.toMillis(),
                 stopTimeout.toMillis()));
     }
 
-    private @Nullable AppUser appUser() throws IOException {
-        if (user == null) {
-            return null;
+    private @Nullable AppUser appUser(String program) throws IOException {
+        if (Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
+            return user == null ? AppUser.separate(program) : AppUser.parse(user);
         }
-        if (command == null) {
-            throw new IllegalArgumentException("--app-user goes only with --app-command");
-        }
-        if (!Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
+        if (user != null) {
             throw new IllegalArgumentException("--app-user needs the agent to run as root");
         }
-        return AppUser.parse(user);
+        return null;
     }
 
+    /** For a program that runs as the agent's user. */
     Map<String, String> environment(String box) {
+        return environment(box, true);
+    }
+
+    private Map<String, String> environment(String box, boolean sameUser) {
         Map<String, String> environment = new TreeMap<>();
-        for (List<String> entries : List.of(INHERITED, user == null ? PERSONAL : List.<String>of(), variables)) {
+        for (List<String> entries : List.of(INHERITED, sameUser ? PERSONAL : List.<String>of(), variables)) {
             for (String entry : entries) {
                 String[] parts = entry.split("=", 2);
                 if (!parts[0].matches("[A-Za-z_][A-Za-z0-9_]*")) {

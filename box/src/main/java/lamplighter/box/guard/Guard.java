@@ -78,6 +78,7 @@ final class Guard implements Runner.Listener {
     private void setUp(@Nullable RunnerSettings runner) {
         if (runner != null) {
             Secrets.hide();
+            runner.takeCharge();
             var scheduler = context.scheduler();
             apps = new GuardedApps(scheduler, listener -> runner.newRunner(scheduler, listener), this);
             // What looks left over may be a live twin's. If so, it keeps until this agent has a lease.

@@ -1,5 +1,6 @@
 package lamplighter.box.guard;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -102,7 +103,7 @@ public final class GuardLink {
         do {
             lastRun = (lastRun + 1) % Run.ID_LIMIT;
         } while (runs.containsKey(lastRun));
-        var run = new Run(lastRun, app, port, environment);
+        var run = new Run(lastRun, app, port, requireNonNull(runner).asAppUser(app, port), environment);
         if (lost.isDone()) {
             scheduler.execute(() -> listener.gone(run.id(), Ending.other("never started")));
             return run.id();

@@ -4,36 +4,43 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import lamplighter.box.process.Enclosure.Census;
 import lamplighter.box.process.Linux.Signal;
-import lamplighter.box.process.MarkedProcesses.Census;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
 
 /**
- * Runs {@code --app-command}. A run is every process that carries its mark, and it ends when its first process does.
+ * Runs {@code --app-command}. A run is every process in its {@link Enclosure}, and it ends when its first process does.
  *
- * <p>Each call only notes what is wanted. A sweep of the process table then brings all runs there at once, and is
+ * <p>Each call only notes what is wanted. A sweep then brings all runs there at once, and is
  * repeated, ever more slowly, while anything is frozen or on its way out.
  */
 final class CommandRunner implements Runner {
     private static final System.Logger LOG = System.getLogger(CommandRunner.class.getName());
     private static final Duration FIRST_PAUSE = Duration.ofMillis(4);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
+    private static final Duration PATROL_GAP = Duration.ofSeconds(2);
 
     private final RunnerSettings settings;
     private final Scheduler scheduler;
     private final Listener listener;
-    private final MarkedProcesses processes;
+    private final Enclosure processes;
+    private final Strays strays;
+    private final Priority priority;
     private final DeadMansSwitch lastResort;
     private final Map<Integer, Life> lives = new HashMap<>();
+    private final Map<Integer, Integer> runsByFirstProcess = new HashMap<>();
     private final List<Runnable> awaitingLeftovers = new ArrayList<>();
     private boolean frozen;
+    private boolean patrolling;
     private Timer nextSweep = Timer.NONE;
 
     private enum Phase {
@@ -52,50 +59,76 @@ final class CommandRunner implements Runner {
         this.settings = settings;
         this.scheduler = scheduler;
         this.listener = listener;
-        this.processes = new MarkedProcesses(settings.identity());
-        this.lastResort = DeadMansSwitch.ofMarks(settings, processes.markOf(0), processes.markOf(Run.ID_LIMIT - 1));
+        String cgroup = settings.cgroup();
+        AppUser user = settings.user();
+        processes = cgroup != null
+                ? new RunCgroups(Path.of(cgroup))
+                : new MarkedProcesses(settings.identity(), user != null && user.isRoot());
+        strays = new Strays(processes, runsByFirstProcess);
+        priority = new Priority(scheduler);
+        lastResort = processes.deadMansSwitch(settings);
     }
 
     @Override
     public void start(Run run) {
-        var builder = new ProcessBuilder(commandLine(run))
-                .redirectInput(new File("/dev/null"))
-                .redirectErrorStream(true);
-        builder.environment().clear();
-        builder.environment().putAll(run.environment());
+        var life = new Life();
+        lives.put(run.id(), life);
         Process process;
         try {
+            var builder = new ProcessBuilder(commandLine(run))
+                    .redirectInput(new File("/dev/null"))
+                    .redirectErrorStream(true);
+            builder.environment().clear();
+            builder.environment().putAll(run.environment());
             lastResort.arm();
             process = builder.start();
         } catch (IOException e) {
-            forget(run.id(), Ending.other("could not be started: " + e.getMessage()));
+            ended(life, Ending.other("could not be started: " + e.getMessage()));
             return;
         }
-        processes.markEarly(process, run.id());
-        var life = new Life();
-        lives.put(run.id(), life);
+        processes.spawned(process, run.id());
+        runsByFirstProcess.put((int) process.pid(), run.id());
         listener.started(run.id(), "127.0.0.1:" + run.port());
         AppOutput.log(run.app(), process.getInputStream());
-        var _ = process.onExit().thenRunAsync(() -> exited(life, process.exitValue()), scheduler);
+        Runnable exited = () -> {
+            runsByFirstProcess.remove((int) process.pid(), run.id());
+            ended(life, Ending.exited(process.exitValue()));
+        };
+        var _ = process.onExit().thenRunAsync(exited, scheduler);
+        if (!patrolling) {
+            patrolling = true;
+            scheduler.after(PATROL_GAP, this::patrol);
+        }
     }
 
-    /** Three tools of util-linux, each of which replaces itself with the next. */
-    private List<String> commandLine(Run run) {
-        long mark = processes.markOf(run.id());
-        var line = new ArrayList<>(
-                List.of("prlimit", "--locks=" + mark + ":" + mark, "setsid", "setpriv", "--pdeathsig=KILL"));
-        AppUser user = settings.user();
-        if (user != null) {
-            line.addAll(user.setprivOptions(run));
-        }
-        line.addAll(List.of("--", settings.program()));
+    /**
+     * A chain of small tools, each of which replaces itself with the next.
+     *
+     * <p>If the guard dies, the first process is stopped and not killed: its death would thaw its frozen children. With
+     * no new privileges, {@code sudo} cannot take a process beyond the guard's signals.
+     */
+    private List<String> commandLine(Run run) throws IOException {
+        var line = new ArrayList<>(processes.open(run.id()));
+        line.addAll(Priority.lowerProcess());
+        line.addAll(Priority.lowerNewSession());
+        line.addAll(run.asUser());
+        line.addAll(List.of("setpriv", "--pdeathsig=STOP", "--no-new-privs", "--", settings.program()));
         return line;
     }
 
-    private void exited(Life life, int status) {
+    /** Looks for what apps have done to themselves: left their enclosure, or begun a session of full priority. */
+    private void patrol() {
+        patrolling = !lives.isEmpty();
+        if (patrolling) {
+            scheduler.after(PATROL_GAP, this::patrol);
+            priority.lowerSessions(strays.search().enclosed());
+        }
+    }
+
+    private void ended(Life life, Ending ending) {
         if (life.phase == Phase.RUNNING) {
             life.phase = Phase.KILLING;
-            life.ending = Ending.exited(status);
+            life.ending = ending;
         }
         sweepSoon();
     }
@@ -164,12 +197,16 @@ final class CommandRunner implements Runner {
 
     private void sweep(Duration pause) {
         nextSweep.cancel();
-        Census membershipDiff = processes.sweep(this::signalFor);
+        Census census = processes.sweep(this::signalFor);
         if (!awaitingLeftovers.isEmpty()) {
-            confirmLeftovers(membershipDiff, pause.equals(FIRST_PAUSE));
+            confirmLeftovers(census, pause.equals(FIRST_PAUSE));
         }
+        BiPredicate<Integer, Life> looksGone = (run, life) -> life.phase != Phase.RUNNING && census.provesGone(run);
+        // Neither a freeze nor a stop is complete while a stray runs.
+        boolean concludes = frozen || lives.entrySet().stream().anyMatch(e -> looksGone.test(e.getKey(), e.getValue()));
+        boolean noStrays = concludes && strays.search().noneAtLarge();
         Map.copyOf(lives).forEach((run, life) -> {
-            if (life.phase != Phase.RUNNING && membershipDiff.provesGone(run)) {
+            if (noStrays && looksGone.test(run, life)) {
                 forget(run, life.ending);
             } else if (life.phase == Phase.TO_BE_ASKED && !frozen) {
                 life.phase = Phase.ASKED;
@@ -203,13 +240,13 @@ final class CommandRunner implements Runner {
         };
     }
 
-    private void confirmLeftovers(Census membershipDiff, boolean firstLook) {
-        long left = membershipDiff.runsAlive().stream()
+    private void confirmLeftovers(Census census, boolean firstLook) {
+        long left = census.runsAlive().stream()
                 .filter(run -> !lives.containsKey(run))
                 .count();
         if (left > 0 && firstLook) {
             LOG.log(WARNING, "killing " + left + " apps that an earlier agent left running");
-        } else if (left == 0 && membershipDiff.complete()) {
+        } else if (left == 0 && census.complete()) {
             awaitingLeftovers.forEach(scheduler::execute);
             awaitingLeftovers.clear();
         }

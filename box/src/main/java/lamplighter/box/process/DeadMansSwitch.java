@@ -2,6 +2,7 @@ package lamplighter.box.process;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,20 +18,32 @@ import org.jspecify.annotations.Nullable;
 final class DeadMansSwitch {
     private static final String NAME = "dead-mans-switch";
 
-    /** It repeats until a pass finds what the last one killed. */
+    /** It repeats until a pass finds what the last one killed. The youngest die first, so that none is thawed. */
     private static final String KILL_MARKED = """
             lowest=$2 highest=$3
             marked() {
               grep -sH '^Max file locks *[0-9]' /proc/[0-9]*/limits |
                 while IFS='/ ' read -r _ _ pid _ _ _ _ mark _; do
-                  [ "$mark" -ge "$lowest" ] && [ "$mark" -le "$highest" ] && echo "$pid"
-                done
+                  [ "$mark" -ge "$lowest" ] && [ "$mark" -le "$highest" ] && read -r stat <"/proc/$pid/stat" &&
+                    set -- ${stat##*) } && echo "${20} $pid"
+                done | sort -k1,1nr -k2,2nr | cut -d' ' -f2
             }
             read -r _
             killed=
             while pids=$(marked); [ "$pids" != "$killed" ]; do
               kill -KILL $pids
               killed=$pids
+            done
+            """;
+
+    /** A cgroup that has been removed cannot be entered by a process that was just starting. */
+    private static final String KILL_CGROUPS = """
+            read -r _
+            set -- "$2"/run-*
+            for _ in 1 2 3; do
+              for run; do echo 1 >"$run/cgroup.kill"; done
+              rmdir "$@" && exit
+              sleep 1
             done
             """;
 
@@ -70,6 +83,10 @@ final class DeadMansSwitch {
 
     static DeadMansSwitch ofMarks(RunnerSettings settings, long lowest, long highest) {
         return new DeadMansSwitch(KILL_MARKED, settings, Long.toString(lowest), Long.toString(highest));
+    }
+
+    static DeadMansSwitch ofCgroups(RunnerSettings settings, Path root) {
+        return new DeadMansSwitch(KILL_CGROUPS, settings, root.toString());
     }
 
     static DeadMansSwitch ofDriver(RunnerSettings settings) {

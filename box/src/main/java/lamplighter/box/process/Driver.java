@@ -7,6 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -58,7 +59,10 @@ final class Driver {
     }
 
     private ProcessBuilder command(String verb, Map<String, String> environment) {
-        var builder = new ProcessBuilder(program, verb).redirectError(Redirect.INHERIT);
+        // A driver may start the app as its own child. Its other calls keep the guard's priority.
+        var line = new ArrayList<>(verb.equals("start") ? Priority.lowerProcess() : List.of());
+        line.addAll(List.of(program, verb));
+        var builder = new ProcessBuilder(line).redirectError(Redirect.INHERIT);
         builder.environment().clear();
         builder.environment().putAll(environment);
         return builder;

@@ -105,6 +105,8 @@ final class DriverRunner implements Runner {
     @Override
     public void setFrozen(boolean frozen) {
         this.frozen = frozen;
+        // Only now: the calls that start apps share the guard's session, and must not outrank the agent.
+        Priority.raiseSession(frozen);
         lives.values().forEach(DriverRun::proceed);
     }
 

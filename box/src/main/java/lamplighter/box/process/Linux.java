@@ -11,6 +11,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -20,6 +21,9 @@ final class Linux {
     private static final long PIDFD_SEND_SIGNAL = 424;
     private static final long PIDFD_OPEN = 434;
     private static final short POLLIN = 1;
+    private static final int PRIO_PROCESS = 0;
+    private static final int PR_SET_CHILD_SUBREAPER = 36;
+    private static final int WNOHANG = 1;
 
     private static final MethodHandle PRLIMIT =
             link("prlimit", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
@@ -27,6 +31,16 @@ final class Linux {
             link("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
     private static final MethodHandle GETENV = link("getenv", FunctionDescriptor.of(ADDRESS, ADDRESS));
+    private static final MethodHandle GETSID = link("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle GETPRIORITY =
+            link("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+    private static final MethodHandle SETPRIORITY =
+            link("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+    private static final MethodHandle WAITPID = link("waitpid", FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle GETXATTR =
+            link("getxattr", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG));
+    private static final MethodHandle PRCTL =
+            link("prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), Linker.Option.firstVariadicArg(1));
     private static final MethodHandle SYSCALL = link(
             "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
@@ -74,6 +88,60 @@ final class Linux {
                     text.set(JAVA_BYTE, i, (byte) '*');
                 }
             }
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The id of the process's session, or -1 if the process is gone. Process 0 is this one. */
+    static int session(int pid) {
+        try {
+            return (int) GETSID.invokeExact(pid);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The calling thread's nice value. */
+    static int nice() {
+        try {
+            return (int) GETPRIORITY.invokeExact(PRIO_PROCESS, 0);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static void trySetNice(int thread, int nice) {
+        try {
+            SETPRIORITY.invokeExact(PRIO_PROCESS, thread, nice);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Makes this process the parent of its descendants' orphans. False if the kernel refused. */
+    static boolean becomeSubreaper() {
+        try {
+            return (int) PRCTL.invokeExact(PR_SET_CHILD_SUBREAPER, 1L) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Clears a child away if it has exited. Not for one that the JDK started, and waits for itself. */
+    static void reap(int pid) {
+        try {
+            WAITPID.invokeExact(pid, MemorySegment.NULL, WNOHANG);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Whether the file has that extended attribute. The JDK reads only those named {@code user.*}. */
+    static boolean hasAttribute(Path file, String name) {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment path = arena.allocateFrom(file.toString());
+            return (long) GETXATTR.invokeExact(path, arena.allocateFrom(name), MemorySegment.NULL, 0L) > 0;
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

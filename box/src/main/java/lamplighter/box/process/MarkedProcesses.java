@@ -1,8 +1,8 @@
 package lamplighter.box.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
@@ -10,7 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
@@ -18,14 +23,14 @@ import java.util.regex.Pattern;
 import lamplighter.box.process.Linux.Signal;
 
 /**
- * Finds and signals every process of a run, wherever it has wandered.
+ * Finds and signals every process of a run, on a box that has no cgroup to give it.
  *
  * <p>A run's first process gets a <em>mark</em> as its hard limit on file locks, which Linux has not enforced since
  * 2.4.25. The kernel copies it through fork and exec, a new session, a new parent, a new user and an emptied
  * environment, and it outlives both agent and guard. The mark is a set bit, 38 bits that stand for the box, and the 24
  * bits of the run's id. A process without one of this box's marks is never signalled.
  */
-final class MarkedProcesses {
+final class MarkedProcesses implements Enclosure {
     private static final Pattern LOCK_LIMIT = Pattern.compile("Max file locks +\\S+ +([0-9]{19}) ");
     private static final long RUN_BITS = Run.ID_LIMIT - 1;
     private static final long UNMARKED = 0;
@@ -34,19 +39,10 @@ final class MarkedProcesses {
 
     private final Linux linux = new Linux();
     private final long boxBits;
+    private final boolean appsAreRoot;
 
-    /**
-     * What one sweep found.
-     *
-     * @param complete whether a run that is not listed is certain to have no process left
-     */
-    record Census(Set<Integer> runsAlive, boolean complete) {
-        boolean provesGone(int run) {
-            return complete && !runsAlive.contains(run);
-        }
-    }
-
-    MarkedProcesses(String boxIdentity) {
+    MarkedProcesses(String boxIdentity, boolean appsAreRoot) {
+        this.appsAreRoot = appsAreRoot;
         linux.checkSignals();
         try {
             byte[] hash = MessageDigest.getInstance("SHA-256").digest(boxIdentity.getBytes(UTF_8));
@@ -56,15 +52,46 @@ final class MarkedProcesses {
         }
     }
 
-    long markOf(int run) {
+    private long markOf(int run) {
         return boxBits | run;
     }
 
-    /** Marks a child that is about to mark itself, so that no sweep can miss it meanwhile. */
-    void markEarly(Process child, int run) {
-        if (child.isAlive()) {
-            linux.trySetLockLimit((int) child.pid(), markOf(run));
+    /** Without {@code CAP_SYS_RESOURCE}, not even root can raise the limit, as {@code su} and {@code sudo} try to. */
+    @Override
+    public List<String> open(int run) {
+        var line = new ArrayList<>(List.of("prlimit", "--locks=" + markOf(run) + ":" + markOf(run)));
+        if (appsAreRoot) {
+            line.addAll(List.of("setpriv", "--bounding-set=-sys_resource", "--inh-caps=-sys_resource"));
         }
+        return line;
+    }
+
+    /** Marks a child that is about to mark itself, so that no sweep can miss it meanwhile. */
+    @Override
+    public void spawned(Process first, int run) {
+        if (first.isAlive()) {
+            takeBack((int) first.pid(), run);
+        }
+    }
+
+    @Override
+    public void takeBack(int pid, int run) {
+        linux.trySetLockLimit(pid, markOf(run));
+    }
+
+    @Override
+    public OptionalInt runOf(int pid) {
+        try {
+            long mark = readMark(pid);
+            return (mark & ~RUN_BITS) == boxBits ? OptionalInt.of((int) (mark & RUN_BITS)) : OptionalInt.empty();
+        } catch (IOException e) {
+            return OptionalInt.empty();
+        }
+    }
+
+    @Override
+    public DeadMansSwitch deadMansSwitch(RunnerSettings settings) {
+        return DeadMansSwitch.ofMarks(settings, markOf(0), markOf(Run.ID_LIMIT - 1));
     }
 
     /**
@@ -73,25 +100,28 @@ final class MarkedProcesses {
      * <p>A listing of /proc is not a snapshot: a process may fork and exit between being listed and being looked at. So
      * the listing is repeated until all that is new in it is known to be somebody else's.
      */
-    Census sweep(IntFunction<Signal> signalForRun) {
+    @Override
+    public Census sweep(IntFunction<Signal> signalForRun) {
         Set<Integer> alive = new HashSet<>();
-        Set<String> seen = new HashSet<>();
+        Set<Integer> seen = new HashSet<>();
         boolean readable = true;
         for (int pass = 0; pass < MAX_PASSES; pass++) {
-            String[] entries = new File("/proc").list();
-            if (entries == null) {
+            List<Integer> listed;
+            try {
+                listed = ProcessStat.allIds();
+            } catch (IOException e) {
                 break;
             }
             boolean mayHaveForked = false;
-            for (String entry : entries) {
-                if (Character.isDigit(entry.charAt(0)) && seen.add(entry)) {
-                    try {
-                        mayHaveForked |= visit(Integer.parseInt(entry), signalForRun, alive);
-                    } catch (IOException e) {
-                        readable = false;
-                    }
+            Map<Integer, Integer> runsToKill = new HashMap<>();
+            for (int pid : listed) {
+                try {
+                    mayHaveForked |= seen.add(pid) && visit(pid, signalForRun, alive, runsToKill);
+                } catch (IOException e) {
+                    readable = false;
                 }
             }
+            killYoungestFirst(runsToKill, alive);
             if (!mayHaveForked) {
                 return new Census(alive, readable);
             }
@@ -100,22 +130,53 @@ final class MarkedProcesses {
     }
 
     /** Returns false only for a process that is certainly not an app's. */
-    private boolean visit(int pid, IntFunction<Signal> signalForRun, Set<Integer> alive) throws IOException {
+    private boolean visit(
+            int pid, IntFunction<Signal> signalForRun, Set<Integer> alive, Map<Integer, Integer> runsToKill)
+            throws IOException {
         long mark = readMark(pid);
         if ((mark & ~RUN_BITS) != boxBits) {
             return mark == VANISHED;
         }
         int run = (int) (mark & RUN_BITS);
-        // Pin the process and only then trust its mark: its id could have been reused since the first look.
-        try (var process = linux.open(pid).orElse(null)) {
-            if (readMark(pid) == mark && (process == null || !process.hasExited())) {
-                alive.add(run);
-                if (process != null) {
-                    process.send(signalForRun.apply(run));
-                }
-            }
+        Signal signal = signalForRun.apply(run);
+        if (signal == Signal.KILL) {
+            runsToKill.put(pid, run);
+        } else if (send(pid, run, signal)) {
+            alive.add(run);
         }
         return true;
+    }
+
+    /** When a parent dies, the kernel sends SIGCONT to its stopped children in other process groups. So they die first. */
+    private void killYoungestFirst(Map<Integer, Integer> runsByProcess, Set<Integer> alive) {
+        Map<Integer, Long> births = new HashMap<>();
+        for (int pid : runsByProcess.keySet()) {
+            births.put(pid, ProcessStat.of(pid).map(ProcessStat::startTicks).orElse(0L));
+        }
+        var byAge = new ArrayList<>(births.entrySet());
+        byAge.sort(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()));
+        for (var birth : byAge.reversed()) {
+            int run = requireNonNull(runsByProcess.get(birth.getKey()));
+            if (send(birth.getKey(), run, Signal.KILL)) {
+                alive.add(run);
+            }
+        }
+    }
+
+    /** Returns false only if the run certainly has no such process any more. */
+    private boolean send(int pid, int run, Signal signal) {
+        // Pin the process and only then trust its mark: its id could have been reused since the first look.
+        try (var process = linux.open(pid).orElse(null)) {
+            if (readMark(pid) != markOf(run) || (process != null && process.hasExited())) {
+                return false;
+            }
+            if (process != null) {
+                process.send(signal);
+            }
+            return true;
+        } catch (IOException e) {
+            return true;
+        }
     }
 
     private long readMark(int pid) throws IOException {

@@ -1,5 +1,6 @@
 package lamplighter.box.process;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -7,8 +8,9 @@ import java.util.Map;
  *
  * @param id below {@link #ID_LIMIT}, and unique among this box's runs
  * @param port reserved for this run on the whole machine
+ * @param asUser the start of a command line that executes the rest as the app's user
  * @param environment all of it: a run inherits nothing
  */
-public record Run(int id, String app, int port, Map<String, String> environment) {
+public record Run(int id, String app, int port, List<String> asUser, Map<String, String> environment) {
     public static final int ID_LIMIT = 1 << 24;
 }

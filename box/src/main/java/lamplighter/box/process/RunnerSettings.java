@@ -1,8 +1,13 @@
 package lamplighter.box.process;
 
+import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
+
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * How a box runs its apps.
  *
  * @param identity tells this box from every other on the machine, and survives restarts
+ * @param cgroup the folder under which each run gets a cgroup; null if none was delegated to the box
  * @param environment what every app and every call of the driver gets
  */
 public record RunnerSettings(
@@ -17,10 +23,13 @@ public record RunnerSettings(
         String program,
         String identity,
         @Nullable AppUser user,
+        @Nullable String cgroup,
         Map<String, String> environment,
         String scratchDirectory,
         long startTimeoutMillis,
         long stopTimeoutMillis) {
+    private static final System.Logger LOG = System.getLogger(RunnerSettings.class.getName());
+    private static final AppIds APP_IDS = new AppIds();
 
     /** Which flag named the program. */
     public enum Kind {
@@ -28,7 +37,35 @@ public record RunnerSettings(
         DRIVER
     }
 
-    /** The scheduler's thread must live as long as the apps: the kernel kills an app whose starting thread ends. */
+    /** The start of a command line that executes the rest as the user of that run. In the agent only. */
+    public List<String> asAppUser(String app, int port) {
+        return user == null ? List.of() : user.commandLine(port, () -> APP_IDS.of(app));
+    }
+
+    /** The same for a program that works for the app outside any run, at an app's priority. */
+    public List<String> asAppUser(String app) {
+        return Stream.concat(Priority.lowerProcess().stream(), asAppUser(app, 0).stream())
+                .toList();
+    }
+
+    /** Readies the guard's process to watch over these apps, and says how it will. */
+    public void takeCharge() {
+        Priority.raiseThreads();
+        if (kind == Kind.DRIVER) {
+            return;
+        }
+        Priority.raiseSession(true);
+        Strays.adoptOrphans();
+        LOG.log(INFO, cgroup != null ? "each app gets a cgroup under " + cgroup : "apps are tracked without cgroups");
+        if (user != null && user.kind() == AppUser.Kind.GROUP_PER_APP) {
+            LOG.log(
+                    WARNING,
+                    "only root can run " + program + ", so apps can read and change root's files. Once every user"
+                            + " can, each app gets a user of its own");
+        }
+    }
+
+    /** The scheduler's thread must live as long as the apps: the kernel stops an app whose starting thread ends. */
     public Runner newRunner(Scheduler scheduler, Runner.Listener listener) {
         return switch (kind) {
             case COMMAND -> new CommandRunner(this, scheduler, listener);

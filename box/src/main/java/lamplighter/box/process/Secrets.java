@@ -4,7 +4,7 @@ import java.util.regex.Pattern;
 
 /** Keeps the secrets that agent and guard were started with from apps of the same user, who may read them in /proc. */
 public final class Secrets {
-    private static final Pattern NAMES = Pattern.compile("AWS_.*(KEY|TOKEN)|LAMPLIGHTER_ADMIN_TOKEN");
+    private static final Pattern NAMES = Pattern.compile("AWS_.*(KEY|TOKEN)|LAMPLIGHTER_ADMIN_TOKEN|(?i:HTTPS_PROXY)");
 
     private Secrets() {}
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +36,7 @@ final class Bench implements Runner.Listener, AutoCloseable {
         Files.writeString(program, "#!/bin/sh\ncd \"$FOLDER\"\n" + script);
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
         var settings = new RunnerSettings(
-                kind, program.toString(), folder + box, null, environment(""), folder.toString(), 20_000, 500);
+                kind, program.toString(), folder + box, null, null, environment(""), folder.toString(), 20_000, 500);
         apps = new GuardedApps(thread, listener -> settings.newRunner(thread, listener), this);
     }
 
@@ -53,7 +54,7 @@ final class Bench implements Runner.Listener, AutoCloseable {
     }
 
     void start(int run, String app) {
-        tell(guard -> guard.start(new Run(run, app, 1, environment(app))));
+        tell(guard -> guard.start(new Run(run, app, 1, List.of(), environment(app))));
     }
 
     @Override

@@ -83,6 +83,57 @@ class GuardedCommandTest {
     }
 
     @Test
+    void frozenWorkersInProcessGroupsOfTheirOwnDoNotWakeWhenTheirParentIsKilled() throws Exception {
+        String script = """
+                exec bash -c 'set -m
+                for _ in $(seq 60); do
+                  (trap "echo >>woke" CONT HUP; echo $BASHPID >>shop; while :; do read -rt 60 <>pipe; done) &
+                done
+                wait -f' 2>/dev/null
+                """;
+        try (var bench = new Bench(folder, "a", Kind.COMMAND, "mkfifo pipe\n" + script)) {
+            bench.lease(ofHours(1));
+            bench.start(1, "shop");
+            eventually("the workers run", () -> pids("shop").size() == 60);
+            bench.tell(guard -> guard.setLapsed(true));
+            eventually("they are frozen", () -> states(pids("shop")).matches("T{60}"));
+
+            bench.tell(guard -> guard.kill(1));
+            eventually("it is gone", () -> bench.gone.containsKey(1));
+
+            assertThat(folder.resolve("woke")).doesNotExist();
+        }
+    }
+
+    @Test
+    void childThatChangesItsLimitOnLocksIsNotLeftRunningByAFreeze() throws Exception {
+        String script = "prlimit --locks=100:100 sh -c 'echo $$ >shop; exec sleep 60' & wait; exec sleep 60";
+        try (var bench = new Bench(folder, "a", Kind.COMMAND, script)) {
+            bench.lease(ofHours(1));
+            bench.start(1, "shop");
+            eventually("it has begun", () -> pids("shop").size() == 1);
+
+            bench.tell(guard -> guard.setLapsed(true));
+
+            eventually("it is frozen or gone", () -> states(pids("shop")).matches("T?"));
+        }
+    }
+
+    @Test
+    void appsRankBelowTheAgentAlsoInSessionsThatTheyBegin() throws Exception {
+        try (var bench = bench("a")) {
+            for (String pid : wake(bench, 1, "shop")) {
+                assertThat(nice(pid)).isEqualTo(Math.min(19, Math.max(0, nice("self")) + 10));
+                Path session = Path.of("/proc", pid, "autogroup");
+                eventually(
+                        "its session is lowered",
+                        () -> !Files.exists(session)
+                                || Files.readString(session).endsWith(" " + nice(pid) + "\n"));
+            }
+        }
+    }
+
+    @Test
     void nothingStartsWithoutALease() throws Exception {
         try (var bench = bench("a")) {
             bench.start(1, "shop");
@@ -139,6 +190,11 @@ class GuardedCommandTest {
 
     private List<String> pids(String app) throws IOException {
         return Files.exists(folder.resolve(app)) ? Files.readAllLines(folder.resolve(app)) : List.of();
+    }
+
+    private static int nice(String pid) throws IOException {
+        String stat = Files.readString(Path.of("/proc", pid, "stat"));
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
     }
 
     /** The kernel's letter for each process that still lives. */

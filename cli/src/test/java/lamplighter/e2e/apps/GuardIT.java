@@ -189,7 +189,8 @@ class GuardIT {
         signal("STOP", all);
         signal("KILL", all);
         scene.box().process().onExit().join();
-        Probe.awaitGone(List.of(probe.moments(scene.app(), "app").getFirst().pid()));
+        long first = probe.moments(scene.app(), "app").getFirst().pid();
+        await().atMost(PATIENCE).until(() -> isFrozen(first));
         assertThat(scene.pids()).anyMatch(Probe::isAlive);
 
         Daemon next = startBox(scene.box().name());

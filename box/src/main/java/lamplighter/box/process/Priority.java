@@ -1,0 +1,114 @@
+package lamplighter.box.process;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Scheduler.Timer;
+
+/**
+ * Ranks the guard above the agent, and the agent above the apps, so that busy apps delay neither a freeze nor a beat.
+ *
+ * <p>Outside a cgroup with a CPU controller, Linux shares a core among <em>sessions</em> first ("autogroups"), and a
+ * process's nice value counts only within its session. A new session starts at nice 0 whatever its parent had. So each
+ * session of an app is lowered too, as it is found. Only root can raise the guard.
+ */
+final class Priority {
+    private static final int GUARD_NICE = -20;
+
+    /** About a ninth of the agent's weight. It is read before the guard raises itself. */
+    private static final int APP_NICE = Math.min(19, Math.max(0, Linux.nice()) + 10);
+
+    /** The kernel lets ordinary users, all together, change one session in 100 ms. */
+    private static final Duration RETRY = Duration.ofMillis(101);
+
+    private static final Path OWN_SESSION = Path.of("/proc/self/autogroup");
+
+    private final Scheduler scheduler;
+    private final Set<Integer> lowered = new HashSet<>();
+    private Timer retry = Timer.NONE;
+
+    Priority(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Raises every thread of this process, if it is allowed to. Later threads and children inherit that. */
+    static void raiseThreads() {
+        for (String thread : Objects.requireNonNull(new File("/proc/self/task").list())) {
+            Linux.trySetNice(Integer.parseInt(thread), GUARD_NICE);
+        }
+    }
+
+    /** Raises this process's session, or puts it back, if it is allowed to and the session is its own. */
+    static void raiseSession(boolean raised) {
+        if (Linux.session(0) == ProcessHandle.current().pid()) {
+            trySet(OWN_SESSION, raised ? GUARD_NICE : 0);
+        }
+    }
+
+    /** The start of a command line that executes the rest at an app's priority. */
+    static List<String> lowerProcess() {
+        return List.of("nice", "-n", Integer.toString(APP_NICE - Linux.nice()));
+    }
+
+    /** The same for a new session. The shell's own variables are not the app's. */
+    static List<String> lowerNewSession() {
+        String script = "echo " + APP_NICE + " 2>/dev/null >" + OWN_SESSION + "; unset PWD SHLVL; exec \"$@\"";
+        return List.of("setsid", "/bin/sh", "-c", script, "sh");
+    }
+
+    /** Lowers the sessions of these processes, which are all those of the apps. */
+    void lowerSessions(List<Integer> processes) {
+        retry.cancel();
+        if (!Files.exists(OWN_SESSION)) {
+            return;
+        }
+        Map<Integer, Integer> memberBySession = new HashMap<>();
+        processes.forEach(pid -> memberBySession.put(Linux.session(pid), pid));
+        // A first process is in our session until it has made its own.
+        memberBySession.remove(Linux.session(0));
+        lowered.retainAll(memberBySession.keySet());
+        memberBySession.keySet().removeAll(lowered);
+        lower(memberBySession);
+    }
+
+    private void lower(Map<Integer, Integer> memberBySession) {
+        for (int session : List.copyOf(memberBySession.keySet())) {
+            int member = Objects.requireNonNull(memberBySession.get(session));
+            Path file = Path.of("/proc", Integer.toString(member), "autogroup");
+            if (Linux.session(member) == session && !isLow(file) && !trySet(file, APP_NICE) && Files.isWritable(file)) {
+                retry = scheduler.after(RETRY, () -> lower(memberBySession));
+                return;
+            }
+            memberBySession.remove(session);
+            lowered.add(session);
+        }
+    }
+
+    private static boolean isLow(Path autogroup) {
+        try {
+            return !Files.readString(autogroup).endsWith(" nice 0\n");
+        } catch (IOException gone) {
+            return true;
+        }
+    }
+
+    private static boolean trySet(Path autogroup, int nice) {
+        try {
+            Files.writeString(autogroup, Integer.toString(nice), WRITE);
+            return true;
+        } catch (IOException refused) {
+            return false;
+        }
+    }
+}

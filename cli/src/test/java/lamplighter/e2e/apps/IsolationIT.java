@@ -1,0 +1,100 @@
+package lamplighter.e2e.apps;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What keeps apps from each other and within the guard's reach, with no flag given and no cgroup. */
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class IsolationIT {
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void appOfARootAgentReadsNeitherItsNeighboursEnvironmentNorTheAgents(boolean everyoneCanRunIt) throws IOException {
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can separate apps");
+        var probe = new Probe(dir);
+        Files.setPosixFilePermissions(
+                dir, PosixFilePermissions.fromString(everyoneCanRunIt ? "rwxr-xr-x" : "rwx------"));
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "shop.test", "blog.test");
+            Daemon edge = cluster.edge("e");
+            Daemon box = cluster.box("a", probe.boxFlags());
+            JsonNode shop = edge.served("shop.test");
+            JsonNode blog = edge.served("blog.test");
+
+            assertThat(environmentStatus(edge, shop.path("pid").asLong())).isEqualTo(200);
+            assertThat(environmentStatus(edge, blog.path("pid").asLong())).isEqualTo(403);
+            assertThat(environmentStatus(edge, box.process().pid())).isEqualTo(403);
+            assertThat(shop.path("uid").asInt() != 0).isEqualTo(everyoneCanRunIt);
+            assertThat(box.log().contains("apps can read and change root's files"))
+                    .isNotEqualTo(everyoneCanRunIt);
+        }
+    }
+
+    @Test
+    void daemonThatShedsItsMarkIsKilledAndNamed() throws IOException {
+        var probe = new Probe(dir);
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "unmarked.test");
+            Daemon edge = cluster.edge("e");
+            Daemon box = cluster.box("a", probe.boxFlags());
+            long app = edge.served("unmarked.test").path("pid").asLong();
+
+            await().atMost(PATIENCE).until(() -> box.log().contains("so the guard killed it"));
+
+            List<Long> daemons = probe.moments("unmarked.test", "daemon").stream()
+                    .map(Probe.Moment::pid)
+                    .toList();
+            await("its zombie is cleared away")
+                    .atMost(PATIENCE)
+                    .until(() -> daemons.stream().allMatch(pid -> Probe.state(pid) == 'X'));
+            assertThat(edge.served("unmarked.test").path("pid").asLong()).isEqualTo(app);
+        }
+    }
+
+    @Test
+    void frozenWorkersStayFrozenWhenTheGuardDies() throws IOException {
+        var probe = new Probe(dir);
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("cluster", "set", "lease=4s");
+            cluster.ok("hosts", "add", "workers.test");
+            Daemon edge = cluster.edge("e");
+            Daemon box = cluster.box("a", probe.boxFlags());
+            long app = edge.served("workers.test").path("pid").asLong();
+            ProcessHandle first = ProcessHandle.of(app).orElseThrow();
+            List<Long> workers = first.children().map(ProcessHandle::pid).toList();
+            assertThat(workers).isNotEmpty();
+            box.signal("STOP");
+            await().atMost(PATIENCE).until(() -> workers.stream().allMatch(pid -> Probe.state(pid) == 'T'));
+
+            first.parent().orElseThrow().destroyForcibly();
+
+            Probe.awaitGone(workers);
+            assertThat(probe.moments("workers.test", "woke")).isEmpty();
+        }
+    }
+
+    private static int environmentStatus(Daemon edge, long pid) {
+        return edge.request("GET", "shop.test", "/environment/" + pid).statusCode();
+    }
+}
