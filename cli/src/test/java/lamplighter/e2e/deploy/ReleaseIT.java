@@ -76,7 +76,8 @@ class ReleaseIT {
     @Test
     void systemdAcceptsTheUnits(@TempDir Path dir) throws Exception {
         for (String name : new String[] {"lamplighter-box.service", "lamplighter-edge.service"}) {
-            String text = Files.readString(home.resolve("deploy/systemd/" + name));
+            String text =
+                    Files.readString(home.resolve("deploy/systemd/" + name)).replace("/usr/sbin/nft", command);
             Path unit = Files.writeString(dir.resolve(name), text.replace("/opt/lamplighter/bin/lamplighter", command));
             assertThat(Tools.run(Map.of(), Tools.find("systemd-analyze"), "verify", unit.toString())
                             .orFail())
