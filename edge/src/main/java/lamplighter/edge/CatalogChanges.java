@@ -7,6 +7,7 @@ import lamplighter.edge.admin.Changes;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
@@ -26,6 +27,7 @@ final class CatalogChanges implements Changes {
 
     void startUpkeep(CatalogFollower catalog) {
         context.scheduler().execute(new CatalogMaintenance(context, catalog, changes)::start);
+        context.scheduler().execute(() -> FormatUpgrade.keepTrying(context));
     }
 
     @Override

@@ -92,10 +92,15 @@ public final class Desk {
     }
 
     public void startBoxes(String... names) {
+        startBoxesOf("test", names);
+    }
+
+    /** They only say that they run that release. */
+    public void startBoxesOf(String release, String... names) {
         for (String name : names) {
             Bench.Machine machine = bench.machine(name);
             var box =
-                    new Box(machine.context(), new Profile(name, "pool", name + ":1", "key", 1, "test"), new NoApps());
+                    new Box(machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps());
             machines.put(name, machine);
             boxes.put(name, box);
             box.start();

@@ -125,7 +125,8 @@ class FormatTest {
     @Test
     void aNewerFormatIsRefused() {
         assertThat(new Cluster(1, "c").objection()).isNull();
-        assertThat(new Cluster(2, "c").objection()).contains("format 2", "upgrade");
+        assertThat(new Cluster(2, "c").objection()).isNull();
+        assertThat(new Cluster(3, "c").objection()).contains("format 3", "upgrade");
     }
 
     @Test

@@ -47,7 +47,7 @@ public final class InitCommand extends ReportingCommand {
         if (result.created()) {
             Settings.DEFAULT.objectionTo(result.slotLimit()).ifPresent(why -> err().println("Warning: " + why + "."));
         }
-        String id = result.cluster().id();
+        String id = result.cluster();
         report(
                 object().put("cluster", id).put("created", result.created()).put("slots", result.slotLimit()),
                 result.created()

@@ -5,9 +5,9 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.node.Durations;
 import lamplighter.protocol.catalog.CatalogHead;
-import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.roster.Roster;
 import picocli.CommandLine.Command;
 
@@ -19,6 +19,7 @@ final class ShowClusterCommand extends ReportingCommand {
     @Override
     protected int run() {
         ClusterSettings.View view = await(ClusterSettings::show);
+        int format = await(FormatUpgrade::inspect).format();
         Roster roster = view.roster();
         Settings settings = roster.settings();
         CatalogHead catalog = view.catalog();
@@ -26,7 +27,7 @@ final class ShowClusterCommand extends ReportingCommand {
         String leaseSetting = settings.leaseMillis() == 0 ? "auto" : Durations.format(lease);
         String orphanWait = Durations.format(Duration.ofMillis(settings.orphanWaitMillis()));
 
-        var json = object().put("cluster", view.id()).put("format", Cluster.FORMAT);
+        var json = object().put("cluster", view.id()).put("format", format);
         json.putObject("settings")
                 .put("lease", leaseSetting)
                 .put("budget", settings.budget())
@@ -43,7 +44,7 @@ final class ShowClusterCommand extends ReportingCommand {
         report(
                 json,
                 new Table()
-                        .row("Cluster", "%s in %s, format %d".formatted(view.id(), location(), Cluster.FORMAT))
+                        .row("Cluster", "%s in %s, format %d".formatted(view.id(), location(), format))
                         .row(
                                 "Versions",
                                 "epoch %d, catalog %d, generation floor %d"

@@ -18,6 +18,7 @@ import lamplighter.node.Logs;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.s3.BucketAdmin;
 import lamplighter.s3.Location;
@@ -79,7 +80,10 @@ public abstract class OperatorCommand implements Callable<Integer> {
     protected final <T> T change(Function<HostChanges, CompletableFuture<T>> action) {
         return await(context -> {
             var changes = new HostChanges(context);
-            return action.apply(changes).thenCompose(result -> changes.tidied().thenApply(_ -> result));
+            // A failure to raise the format says nothing of the change, and the next command tries again.
+            var upgraded = FormatUpgrade.ifReady(context).handle((_, _) -> true);
+            return action.apply(changes)
+                    .thenCompose(result -> changes.tidied().thenCombine(upgraded, (_, _) -> result));
         });
     }
 

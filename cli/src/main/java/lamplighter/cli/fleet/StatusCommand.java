@@ -16,6 +16,7 @@ import lamplighter.cli.common.Words;
 import lamplighter.node.Durations;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.status.BoxReport;
 import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.roster.Roster;
@@ -31,7 +32,8 @@ public final class StatusCommand extends ReportingCommand {
     @Override
     protected int run() {
         Status status = await(context -> Status.read(context, progress()));
-        report(json(status), text(status));
+        FormatUpgrade.State format = await(FormatUpgrade::inspect);
+        report(json(status).put("format", format.format()), text(status, format));
         return status.allServed() ? 0 : 1;
     }
 
@@ -54,7 +56,7 @@ public final class StatusCommand extends ReportingCommand {
         return json;
     }
 
-    private static String text(Status status) {
+    private static String text(Status status, FormatUpgrade.State format) {
         Roster roster = status.roster();
         var summary = new Table();
         if (roster.halt() != null) {
@@ -68,6 +70,9 @@ public final class StatusCommand extends ReportingCommand {
                         Durations.format(roster.timings().lease())
                                 + (roster.settings().witness() ? ", witnessed" : ""))
                 .row("Epoch", roster.epoch());
+        if (!format.isCurrent()) {
+            summary.row("Format", format.format() + ", which older releases can still write: " + format.advice());
+        }
         roster.departures().reversed().stream()
                 .limit(DEPARTURES_SHOWN)
                 .forEach(gone -> summary.row(

@@ -16,8 +16,9 @@ abstract class AddingCommand extends ReportingCommand {
     private boolean dryRun;
 
     final void add(List<Assignment> assignments) {
-        HostChanges.Added result = change(changes ->
-                dryRun ? changes.preview(assignments, replace) : changes.add(assignments, replace, progress()));
+        HostChanges.Added result = dryRun
+                ? await(context -> new HostChanges(context).preview(assignments, replace))
+                : change(changes -> changes.add(assignments, replace, progress()));
         String text = (dryRun ? "Would add " : "Added ")
                 + Words.count(result.added(), "hostname")
                 + (result.moved() == 0

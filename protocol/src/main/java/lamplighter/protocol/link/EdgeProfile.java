@@ -2,10 +2,22 @@ package lamplighter.protocol.link;
 
 import static java.util.Objects.requireNonNull;
 
+import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Profile;
+import org.jspecify.annotations.Nullable;
 
-/** What an edge says of itself. {@code key} is the fingerprint of its TLS key. */
-public record EdgeProfile(String name, String pool, String key) {
+/**
+ * What an edge says of itself.
+ *
+ * @param key the fingerprint of its TLS key
+ * @param format the newest bucket format that it reads; null for format 1
+ */
+public record EdgeProfile(
+        String name, String pool, String key, @Nullable Integer format) {
+    public EdgeProfile(String name, String pool, String key) {
+        this(name, pool, key, Cluster.FORMAT);
+    }
+
     public EdgeProfile {
         Profile.checkName("edge", name);
         Profile.checkName("pool", pool);

@@ -34,9 +34,21 @@ public final class ClusterSettings {
         return Session.once(
                 context,
                 session -> session.roster()
+                        .thenCompose(roster -> fitsFormat1(change.apply(roster.settings()))
+                                ? FormatUpgrade.ifReady(session).thenAccept(_ -> {})
+                                : FormatUpgrade.require(session, "that setting"))
                         .thenCompose(_ -> session.amendChoices(roster -> Optional.of(change.apply(roster.settings()))
                                 .filter(wanted -> !wanted.equals(roster.settings()))
                                 .map(Change::setting)))
                         .thenApply(_ -> session.rosters().roster().settings()));
+    }
+
+    /** Whether an older release, which rewrites the roster with only the settings that it knows, would lose nothing. */
+    private static boolean fitsFormat1(Settings settings) {
+        return settings.equals(Settings.DEFAULT
+                .withLeaseMillis(settings.leaseMillis())
+                .withBudget(settings.budget())
+                .withRebalance(settings.rebalance())
+                .withWitness(settings.witness()));
     }
 }

@@ -28,7 +28,7 @@ import lamplighter.protocol.time.StoreTime;
  */
 public final class Init {
     /** @param created false if the cluster was there already */
-    public record Result(Cluster cluster, boolean created, int slotLimit) {}
+    public record Result(String cluster, boolean created, int slotLimit) {}
 
     private final Session session;
     private final Context context;
@@ -52,9 +52,7 @@ public final class Init {
                         : completedFuture(false))
                 .thenCompose(created -> session.catalog(IntStream.empty())
                         .thenApply(catalog -> new Result(
-                                new Cluster(
-                                        Cluster.FORMAT,
-                                        requireNonNull(session.rosters().head()).cluster()),
+                                requireNonNull(session.rosters().head()).cluster(),
                                 created,
                                 catalog.head().slotLimit())));
     }

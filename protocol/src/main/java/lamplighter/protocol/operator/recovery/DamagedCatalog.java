@@ -69,6 +69,10 @@ final class DamagedCatalog {
         return tag;
     }
 
+    boolean isFromCopy() {
+        return fromCopy;
+    }
+
     long version() {
         return version;
     }

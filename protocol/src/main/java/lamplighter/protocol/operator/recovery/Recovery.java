@@ -18,6 +18,7 @@ import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterHead;
@@ -51,6 +52,7 @@ public final class Recovery {
     private final BeatFence fence;
     private final List<String> losses = new ArrayList<>();
     private String cluster = "";
+    private boolean hasOldFormat;
     private RosterChoices choices = RosterChoices.of(Roster.EMPTY);
 
     private Recovery(Session session, Progress progress) {
@@ -87,10 +89,12 @@ public final class Recovery {
     private CompletableFuture<?> restoreCluster(Optional<Cluster> stored, @Nullable ETag tag) {
         RosterHead halted = halt.written();
         cluster = stored.map(Cluster::id).orElse(halted != null ? halted.cluster() : context.uniqueId());
+        hasOldFormat = stored.filter(known -> known.format() < Cluster.FORMAT).isPresent();
         return stored.isPresent()
                 ? Futures.done()
-                : Futures.write(
-                        context, new Write(Cluster.KEY, tag, Json.encode(new Cluster(Cluster.FORMAT, cluster))));
+                : FormatUpgrade.fitting(session)
+                        .thenCompose(format -> Futures.write(
+                                context, new Write(Cluster.KEY, tag, Json.encode(new Cluster(format, cluster)))));
     }
 
     private CompletableFuture<Void> findChoices() {
@@ -137,6 +141,10 @@ public final class Recovery {
 
     private Result result(Salvage.Repair repair, long floor) {
         losses.addAll(repair.losses());
+        if (hasOldFormat && repair.fromCopy()) {
+            losses.add("the catalog came from its spare copy, which older releases do not keep up:"
+                    + " repeat the latest changes to hostnames that were made with one");
+        }
         return new Result(floor, fence.boxes(), repair.hostnames(), losses);
     }
 }

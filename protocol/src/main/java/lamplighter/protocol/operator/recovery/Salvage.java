@@ -45,7 +45,7 @@ final class Salvage {
     private int slotsUsed;
 
     /** @param floor above every generation, epoch and catalog version that has been issued */
-    record Repair(long floor, StoreTime now, int slots, long hostnames, List<String> losses) {}
+    record Repair(long floor, StoreTime now, int slots, long hostnames, boolean fromCopy, List<String> losses) {}
 
     Salvage(Session session, Progress progress) {
         this.session = session;
@@ -152,7 +152,8 @@ final class Salvage {
                         ? session.headCopy()
                                 .save(revision.head())
                                 .thenCompose(_ -> new PageSweeper(context).sweepSoon(session))
-                                .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames(), losses(remains)))
+                                .thenApply(_ -> new Repair(
+                                        floor, now, slots, totals.hostnames(), remains.isFromCopy(), losses(remains)))
                         : DamagedCatalog.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));
     }

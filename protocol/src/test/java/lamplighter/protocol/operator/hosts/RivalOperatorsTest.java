@@ -152,7 +152,9 @@ class RivalOperatorsTest {
 
         assertThat(bench.await(first).cluster())
                 .isEqualTo(bench.await(second).cluster())
-                .isEqualTo(Json.decode(bench.body(Cluster.KEY), Cluster.class).orElseThrow());
+                .isEqualTo(Json.decode(bench.body(Cluster.KEY), Cluster.class)
+                        .orElseThrow()
+                        .id());
     }
 
     private static List<Row> toList(Iterable<Row> rows) {
