@@ -1,5 +1,8 @@
 package lamplighter.transport;
 
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -153,6 +156,65 @@ class ReplayTest {
             chain.edgeRelay.abandon(chain.box);
             assertThat(client.read().status()).isEqualTo(502);
             assertThat(app.rest()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GET,true,200", "GET,false,502", "POST,true,502"})
+    void aLostReadMayBeRepeatedButIsNeverCalledUnseen(String method, boolean accepted, int status) throws Exception {
+        try (var next = new Chain()) {
+            next.onBox = exchange -> {
+                if (accepted) {
+                    exchange.respond(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK));
+                } else {
+                    exchange.refuse(SERVICE_UNAVAILABLE, "moving", "Later.");
+                }
+            };
+            chain.onEdge = exchange -> {
+                exchange.observe(new Observer() {
+                    @Override
+                    public void lost(Exchange waiting, String why) {
+                        if (waiting.isRepeatable()) {
+                            waiting.forward(next.box);
+                        } else {
+                            waiting.refuse(SERVICE_UNAVAILABLE, "moving", "Later.");
+                        }
+                    }
+                });
+                exchange.forward(chain.box);
+            };
+            client.send(method + " / HTTP/1.1\nHost: a\n\n");
+            try (var app = chain.accept()) {
+                app.read();
+                chain.edgeRelay.abandon(chain.box);
+                var reply = client.read();
+                assertThat(reply.status()).isEqualTo(status);
+                assertThat(reply.refusal()).isNull();
+            }
+        }
+    }
+
+    @Test
+    void onlyAnUnsentRequestIsRecalled() throws Exception {
+        try (var stuck = ServerSocketChannel.open().bind(Chain.ANY_PORT);
+                var sent = chain.client().send(GET);
+                var app = chain.accept()) {
+            var box = new Upstream("stuck", "127.0.0.1:" + stuck.socket().getLocalPort(), "key");
+            chain.onEdge = exchange -> {
+                exchange.observe(new Observer() {
+                    @Override
+                    public void recalled(Exchange waiting) {
+                        waiting.refuse(SERVICE_UNAVAILABLE, "recalled", "Later.");
+                    }
+                });
+                exchange.forward(box);
+                chain.edgeRelay.recall(chain.box);
+                chain.edgeRelay.recall(box);
+            };
+            assertThat(client.send(GET).read().refusal()).isEqualTo("recalled");
+            app.read();
+            app.send(OK);
+            assertThat(sent.read().status()).isEqualTo(200);
         }
     }
 

@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import lamplighter.transport.http.Shares;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
@@ -17,14 +18,15 @@ import lamplighter.transport.http.Handler;
 
 /**
  * Where every request from an edge comes in. It reaches an app only if the gate admits it (rule 12), and only if there
- * is room: a box sheds load rather than run out of memory, and no one app gets more than half of the room.
+ * is room: a box sheds load rather than run out of memory, and an app gets in only while it has fewer requests
+ * than there are places left.
  */
 public final class RequestGate implements Handler {
     private final Supplier<Gate> gate;
     private final HostedApps apps;
     private final HeldReplies held;
     private final AppMetrics metrics;
-    private final int maxRequests;
+    private final Shares places;
     private int inFlight;
 
     public RequestGate(Supplier<Gate> gate, HostedApps apps, Scheduler traffic, AppMetrics metrics, int maxRequests) {
@@ -32,7 +34,7 @@ public final class RequestGate implements Handler {
         this.apps = apps;
         this.held = new HeldReplies(traffic);
         this.metrics = metrics;
-        this.maxRequests = maxRequests;
+        places = new Shares(1, () -> maxRequests);
     }
 
     @Override
@@ -54,15 +56,18 @@ public final class RequestGate implements Handler {
             turnAway(exchange, Refusal.MOVING.text());
             return;
         }
-        SlotApps slotApps = apps.slotApps(tenure);
-        if (inFlight >= maxRequests || slotApps.requestsFor(app) >= Math.ceilDiv(maxRequests, 2)) {
+        Shares.Place place = places.take(app);
+        if (place == null) {
             turnAway(exchange, Answers.OVERLOADED);
             return;
         }
         var visit = new AdmittedRequest(exchange, gate.get(), tenure, held);
         metrics.admitted(++inFlight);
-        visit.whenEnded(() -> metrics.ended(--inFlight));
-        slotApps.serve(app, visit);
+        visit.whenEnded(() -> {
+            place.release();
+            metrics.ended(--inFlight);
+        });
+        apps.slotApps(tenure).serve(app, visit);
     }
 
     private static void turnAway(Exchange exchange, String reason) {

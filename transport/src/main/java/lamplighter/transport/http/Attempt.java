@@ -1,5 +1,6 @@
 package lamplighter.transport.http;
 
+import io.netty.handler.codec.http.HttpContent;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONTINUE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
@@ -108,7 +109,11 @@ final class Attempt {
             }
             release(true);
             reply.send(last);
-        } else if (state == State.REPLYING || (state == State.TUNNEL && piece instanceof ByteBuf)) {
+        } else if (state == State.REPLYING && piece instanceof HttpContent part) {
+            exchange.moved(part.content().readableBytes());
+            reply.send(piece);
+        } else if (state == State.TUNNEL && piece instanceof ByteBuf bytes) {
+            exchange.moved(bytes.readableBytes());
             reply.send(piece);
         } else {
             ReferenceCountUtil.release(piece);

@@ -60,7 +60,7 @@ final class ConnectionAcquirer {
         this.loop = loop;
         this.pool = pool;
         this.descriptors = descriptors;
-        queue = new SocketQueue(new Shares(Loop.SHARE_FACTOR, descriptors::upstreamPerLoop), this::connect);
+        queue = new SocketQueue(new Shares(Loop.SHARE_FACTOR, descriptors::streamsPerLoop), this::connect);
     }
 
     void borrow(Attempt attempt) {

@@ -46,6 +46,14 @@ final class Descriptors {
         return Math.max(1, (int) (UPSTREAMS_SHARE * (limits.sockets() - incoming()) / loops));
     }
 
+    /**
+     * The same when every incoming connection has an upstream one. Shares are cut from this, which is fixed, so that an
+     * app cannot shrink what its neighbours get by queueing more requests.
+     */
+    int streamsPerLoop() {
+        return Math.max(1, (int) (UPSTREAMS_SHARE / (1 + UPSTREAMS_SHARE) * limits.sockets() / loops));
+    }
+
     int incomingPerLoop() {
         return Math.ceilDiv(limits.connections(), loops);
     }

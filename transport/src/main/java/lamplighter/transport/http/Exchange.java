@@ -51,6 +51,7 @@ public final class Exchange {
     private Shares.@Nullable Place place;
     private boolean owesContinue;
     private boolean wasLost;
+    private boolean awaitsTurn;
     private Observer observer = Observer.NONE;
     private @Nullable Attempt attempt;
     private boolean open = true;
@@ -238,6 +239,9 @@ public final class Exchange {
             return;
         }
         upload.add(piece.content(), last);
+        if (!last) {
+            moved(bytes);
+        }
         if (appContinues && owesContinue && upload.isCommitted()) {
             askForBody(); // The client has stopped waiting, and the edge holds the rest back until it hears.
         }
@@ -247,6 +251,7 @@ public final class Exchange {
         progressed();
         if (attempt != null && clientsFrames != null) {
             clientsFrames.follow(bytes, false);
+            moved(bytes.readableBytes());
             attempt.tunnel(bytes);
         } else {
             bytes.release();
@@ -320,11 +325,24 @@ public final class Exchange {
         }
     }
 
+    /** Part of a body has passed, in either direction, and more is to come. */
+    void moved(int bytes) {
+        if (!awaitsTurn && loop.turns().mustPause(app, bytes, this::takeTurn)) {
+            awaitsTurn = true;
+            updateFlow();
+        }
+    }
+
+    private void takeTurn() {
+        awaitsTurn = false;
+        updateFlow();
+    }
+
     /** Back-pressure: each side is read only while the other can take more. */
     void updateFlow() {
         if (open) {
             if (attempt != null) {
-                attempt.setReading(inbound.channel().isWritable() && !reply.isHeld());
+                attempt.setReading(inbound.channel().isWritable() && !reply.isHeld() && !awaitsTurn);
             }
             inbound.updateReading();
         }
@@ -335,7 +353,7 @@ public final class Exchange {
     }
 
     boolean wantsInput() {
-        return upload.hasRoom() || (upload.hasEnded() && !upgrade);
+        return (upload.hasRoom() && !awaitsTurn) || (upload.hasEnded() && !upgrade);
     }
 
     void checkTimeouts(long now) {

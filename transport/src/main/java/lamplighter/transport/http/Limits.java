@@ -1,5 +1,7 @@
 package lamplighter.transport.http;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import java.time.Duration;
 
@@ -34,11 +36,11 @@ public record Limits(
 
     /**
      * A box's peers are edges, which police the clients, so each bound here only backs up the edge's own. An app's
-     * idle connection is given up after a second, before any common server would close it.
+     * idle connection is given up after a second. Some descriptors always remain for the bucket and the guard.
      */
     public static final Limits BOX = new Limits(
-            20_000,
-            60_000,
+            Math.min(20_000, percentOfDescriptors(50)),
+            Math.min(60_000, percentOfDescriptors(82)),
             CLIENT_HEADER_BYTES + 4096,
             Long.MAX_VALUE,
             Duration.ofMinutes(1),
@@ -47,6 +49,14 @@ public record Limits(
             Duration.ofHours(1),
             Duration.ofHours(2),
             Duration.ofSeconds(1));
+
+    /** That much of the process's open-file limit. */
+    public static int percentOfDescriptors(int percent) {
+        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? Math.min(unix.getMaxFileDescriptorCount(), Integer.MAX_VALUE)
+                : Integer.MAX_VALUE;
+        return (int) (descriptors * percent / 100);
+    }
 
     /** 256 for a client. A parsed header costs about 128 bytes of memory, however short it was. */
     int headerCount() {

@@ -27,6 +27,9 @@ final class Loop {
 
     private final EventLoop eventLoop;
     private final Shares places;
+    /** A task with no delay runs once the loop has next looked at its sockets, which a plain task need not wait for. */
+    private final Turns turns = new Turns(task -> after(0, task));
+
     private final DateHeader date = new DateHeader();
     private final Limits limits;
     private final Handler handler;
@@ -152,6 +155,10 @@ final class Loop {
     /** The incoming connections that requests occupy. */
     Shares places() {
         return places;
+    }
+
+    Turns turns() {
+        return turns;
     }
 
     /** Only an edge's replies reach a client. */
