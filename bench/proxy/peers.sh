@@ -13,11 +13,17 @@ daemon off;
 pid $dir/nginx.pid;
 error_log stderr;
 worker_processes $threads;
-events { worker_connections 4096; }
+events { worker_connections 16384; }
 http {
   access_log off;
   client_body_temp_path $dir; proxy_temp_path $dir; fastcgi_temp_path $dir; uwsgi_temp_path $dir; scgi_temp_path $dir;
   keepalive_requests 1000000000;
+  client_max_body_size 0;
+  proxy_request_buffering off;
+  proxy_max_temp_file_size 0;
+  proxy_buffer_size 64k;
+  proxy_buffers 4 64k;
+  client_body_buffer_size 64k;
   map_hash_max_size 4194304;
   map_hash_bucket_size 256;
   map \$host \$app {

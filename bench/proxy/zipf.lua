@@ -1,5 +1,6 @@
--- For wrk: GETs of hostnames drawn with a Zipf law (s = 1). Arguments: the number of hostnames, and of apps.
-local DRAWS = 400000
+-- For wrk: requests for hostnames drawn with a Zipf law (s = 1). Arguments: the numbers of hostnames and apps, and the
+-- workload.
+local MEBIBYTE = 1048576
 local requests = {}
 local position = 0
 local threads = 0
@@ -11,19 +12,29 @@ end
 
 function init(args)
   local hostnames, apps = tonumber(args[1]), tonumber(args[2])
+  local workload = args[3]
+  local line, rest, draws = "GET /", "\r\n", 400000
+  if workload == "connect" then
+    rest = "Connection: close\r\n\r\n"
+  elseif workload == "download" then
+    line = "GET /large"
+  elseif workload == "upload" then
+    line, rest, draws = "POST /", "Content-Length: " .. MEBIBYTE .. "\r\n\r\n" .. string.rep("x", MEBIBYTE), 100
+  end
   math.randomseed(seed)
-  for i = 1, DRAWS do
+  for i = 1, draws do
     local rank = math.floor((hostnames + 1) ^ math.random()) - 1
     requests[i] = string.format(
-      "GET / HTTP/1.1\r\nHost: site-%d.app%d.example\r\nUser-Agent: wrk\r\nAccept: */*\r\n\r\n",
+      "%s HTTP/1.1\r\nHost: site-%d.app%d.example\r\nUser-Agent: wrk\r\nAccept: */*\r\n",
+      line,
       rank,
       rank % apps
-    )
+    ) .. rest
   end
 end
 
 function request()
-  position = position % DRAWS + 1
+  position = position % #requests + 1
   return requests[position]
 end
 

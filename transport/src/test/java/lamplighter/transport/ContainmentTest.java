@@ -1,6 +1,5 @@
 package lamplighter.transport;
 
-import java.io.EOFException;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lamplighter.transport.RelayTest.GET;
 import static lamplighter.transport.RelayTest.OK;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -61,7 +61,8 @@ class ContainmentTest {
 
     private static void answer(Exchange exchange) {
         exchange.eventLoop()
-                .execute(() -> exchange.respond(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK)));
+                .execute(() ->
+                        exchange.respond(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK)));
     }
 
     private RawClient ask(Chain chain, Upstream box, String app) throws Exception {
@@ -124,7 +125,9 @@ class ContainmentTest {
         var box = new Upstream("box", address(gateway), chain.box.key());
         RawClient first = ask(chain, box, "slow");
         Socket near = open(gateway.accept());
-        Socket far = open(new Socket(InetAddress.getLoopbackAddress(), HostPort.parse(chain.box.address()).port()));
+        Socket far = open(new Socket(
+                InetAddress.getLoopbackAddress(),
+                HostPort.parse(chain.box.address()).port()));
         Thread.startVirtualThread(() -> copy(near, far));
         Thread.startVirtualThread(() -> copy(far, near));
         Exchange occupying = onBox.poll(30, SECONDS);

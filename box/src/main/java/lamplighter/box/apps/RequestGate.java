@@ -1,6 +1,5 @@
 package lamplighter.box.apps;
 
-import lamplighter.transport.http.Shares;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
@@ -15,6 +14,7 @@ import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
+import lamplighter.transport.http.Shares;
 
 /**
  * Where every request from an edge comes in. It reaches an app only if the gate admits it (rule 12), and only if there

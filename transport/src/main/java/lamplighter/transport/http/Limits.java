@@ -1,8 +1,8 @@
 package lamplighter.transport.http;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**

@@ -20,7 +20,8 @@ class SharesTest {
     @Test
     void eachGreedyAppLeavesHalfOfWhatItFound() {
         var shares = new Shares(1, () -> 1024);
-        assertThat(List.of("a", "b", "c", "d", "e").stream().map(app -> takeAll(() -> shares.take(app)).size()))
+        assertThat(List.of("a", "b", "c", "d", "e").stream()
+                        .map(app -> takeAll(() -> shares.take(app)).size()))
                 .containsExactly(512, 256, 128, 64, 32);
         assertThat(shares.take("neighbour")).isNotNull();
     }

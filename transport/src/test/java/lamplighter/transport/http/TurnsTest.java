@@ -33,7 +33,8 @@ class TurnsTest {
 
     @Test
     void anAppWithOneDownloadGetsAboutAsMuchAsAnAppWithTwoHundred() {
-        List<Download> greedy = IntStream.range(0, 200).mapToObj(_ -> new Download("greedy")).toList();
+        List<Download> greedy =
+                IntStream.range(0, 200).mapToObj(_ -> new Download("greedy")).toList();
         var modest = new Download("modest");
         List<Download> all = new ArrayList<>(greedy);
         all.add(modest);

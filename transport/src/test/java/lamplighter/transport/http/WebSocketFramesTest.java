@@ -26,7 +26,8 @@ class WebSocketFramesTest {
                 while (part.isReadable()) {
                     frames.follow(part.readSlice(Math.min(part.readableBytes(), 1 + random.nextInt(5))), false);
                     assertThat(frames.canClose())
-                            .isEqualTo(!part.isReadable() && encoder.outboundMessages().isEmpty());
+                            .isEqualTo(!part.isReadable()
+                                    && encoder.outboundMessages().isEmpty());
                 }
                 part.release();
             }
