@@ -48,16 +48,17 @@ final class Edge implements AutoCloseable {
         this.node = node;
         var profile = new EdgeProfile(name, pool, identity.fingerprint());
         Context context = node.context();
-        router = new Router(context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), this::abandon);
+        router = new Router(context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams());
         context.scheduler().execute(router::preload);
         var view = new RouterView(router);
         proxyLoops = EventLoops.create("proxy", options.threads());
-        var proxy = new Proxy(view, options.trusted(), options.waitingRoom(), node.metrics());
+        var proxy = new Proxy(router, options.trusted(), options.heldRequests(), node.metrics());
         relay = Relay.toBoxes(proxyLoops, options.limits(), identity, proxy);
         changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
         var meters = new Meters(node.metrics(), "lamplighter_edge_");
+        meters.gauge("unreachable_boxes", "Boxes that this edge's requests cannot reach.", router::unreachableBoxes);
         meters.gauge("connections", "Open client connections.", relay::connections);
         meters.gauge("box_connections", "Connections for requests to boxes, busy or idle.", relay::upstreamConnections);
     }
@@ -79,8 +80,16 @@ final class Edge implements AutoCloseable {
                 .join();
     }
 
-    private void abandon(Member member) {
-        relay.abandon(Proxy.upstream(member));
+    private final class Upstreams implements Router.Upstreams {
+        @Override
+        public void recall(Member box) {
+            relay.recall(Proxy.upstream(box));
+        }
+
+        @Override
+        public void abandon(Member box) {
+            relay.abandon(Proxy.upstream(box));
+        }
     }
 
     @Override

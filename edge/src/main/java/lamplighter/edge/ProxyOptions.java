@@ -3,10 +3,10 @@ package lamplighter.edge;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import lamplighter.edge.proxy.HeldRequests;
 import lamplighter.edge.proxy.TrustedProxies;
 import lamplighter.node.Durations;
 import lamplighter.node.Parsing;
+import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.transport.http.Limits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -80,7 +80,8 @@ final class ProxyOptions {
             names = "--hold-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
-            description = "How long a request may wait through a handover or a bucket outage (default: 25s).")
+            description =
+                    "How long a request may wait through a handover, a failover or a bucket outage (default: 25s).")
     private Duration holdTimeout = Duration.ofSeconds(25);
 
     @Option(
@@ -113,7 +114,7 @@ final class ProxyOptions {
     }
 
     /** By default a sixteenth of the connections stay free for hostnames that need not wait. */
-    HeldRequests waitingRoom() {
+    HeldRequests heldRequests() {
         return new HeldRequests(held != null ? held : Math.clamp(connections() * 15L / 16, 1, MOST_HELD), holdTimeout);
     }
 

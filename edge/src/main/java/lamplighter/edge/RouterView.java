@@ -1,7 +1,6 @@
 package lamplighter.edge;
 
 import lamplighter.edge.admin.Fleet;
-import lamplighter.edge.proxy.Routes;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
@@ -9,18 +8,8 @@ import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.Router;
 import org.jspecify.annotations.Nullable;
 
-/** The router, as the proxy and the API each see it. */
-record RouterView(Router router) implements Routes, Fleet {
-    @Override
-    public Decision route(String hostname) {
-        return router.route(hostname);
-    }
-
-    @Override
-    public void await(String hostname, Decision decision, Runnable retry) {
-        router.await(hostname, decision, retry);
-    }
-
+/** The router, as the API sees it. */
+record RouterView(Router router) implements Fleet {
     @Override
     public Roster roster() {
         return router.roster();
@@ -33,7 +22,7 @@ record RouterView(Router router) implements Routes, Fleet {
 
     @Override
     public boolean hears(Member member) {
-        return router.leaseLeft(member).isPositive();
+        return router.hears(member);
     }
 
     @Override

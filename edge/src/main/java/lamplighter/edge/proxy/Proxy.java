@@ -8,6 +8,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.routing.HeldRequests;
+import lamplighter.protocol.routing.Routing;
 import lamplighter.transport.http.AnswerCounter;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Exchange;
@@ -16,16 +18,16 @@ import lamplighter.transport.http.Upstream;
 
 /** Takes each request from the edge's relay, finds its hostname, and starts its {@link ProxiedRequest}. */
 public final class Proxy implements Handler {
-    private final Routes routes;
+    private final Routing routing;
     private final TrustedProxies trusted;
-    private final HeldRequests room;
+    private final HeldRequests held;
     private final ProxyMetrics metrics;
 
-    public Proxy(Routes routes, TrustedProxies trusted, HeldRequests room, PrometheusRegistry registry) {
-        this.routes = routes;
+    public Proxy(Routing routing, TrustedProxies trusted, HeldRequests held, PrometheusRegistry registry) {
+        this.routing = routing;
         this.trusted = trusted;
-        this.room = room;
-        metrics = new ProxyMetrics(registry, room);
+        this.held = held;
+        metrics = new ProxyMetrics(registry, held);
     }
 
     /** Each incarnation is an upstream of its own. */
@@ -44,15 +46,22 @@ public final class Proxy implements Handler {
         String hostname = HostHeader.hostname(host);
         if (hostname != null) {
             trusted.describeClient(headers, exchange.peer(), host);
-            var passage = new ProxiedRequest(exchange, hostname, routes, room, metrics);
-            exchange.observe(passage);
-            passage.route();
+            var request = new ProxiedRequest(exchange, hostname, routing, held, metrics);
+            exchange.observe(request);
+            request.route();
         } else if (HostHeader.isAddress(host)) {
             exchange.refuse(
                     NOT_FOUND, Refusal.UNKNOWN_HOSTNAME.text(), "Requests are routed by Host: name an app's hostname.");
         } else {
             exchange.refuse(
                     BAD_REQUEST, Answers.BAD_REQUEST, "Host must be an ASCII hostname, with or without a port.");
+        }
+    }
+
+    @Override
+    public void dialled(Upstream upstream, boolean connected) {
+        if (!connected) {
+            routing.dialFailed(upstream.id());
         }
     }
 

@@ -4,20 +4,22 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
 import java.util.List;
 import lamplighter.node.Meters;
 import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.transport.http.AnswerCounter;
-import lamplighter.transport.http.Answers;
 
 /** What the proxy counts. No label names a hostname. */
 final class ProxyMetrics {
     private final Counter requests;
     private final AnswerCounter tally;
     private final Counter reroutes;
+    private final Counter retries;
     private final Histogram holds;
 
-    ProxyMetrics(PrometheusRegistry registry, HeldRequests room) {
+    ProxyMetrics(PrometheusRegistry registry, HeldRequests held) {
         var meters = new Meters(registry, "lamplighter_edge_");
         requests = meters.counter("requests", "Well-formed requests received.");
         tally = new AnswerCounter(
@@ -25,13 +27,13 @@ final class ProxyMetrics {
                 meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status"));
         reroutes =
                 meters.counter("reroutes", "Requests routed again because a box refused them or took no connection.");
+        retries = meters.counter("read_retries", "Reads that a box left unanswered, and that were kept for its heir.");
         holds = meters.seconds(
                 "hold", "How long each held request waited.", new double[] {0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25});
-        meters.gauge("held_requests", "Requests waiting for a route.", room::seated);
+        meters.gauge("held_requests", "Requests waiting for a route.", held::count);
         for (Refusal refusal : Refusal.values()) {
             tally.refusals().initLabelValues(refusal.text());
         }
-        List.of(Answers.OVERLOADED, Answers.UNREACHABLE).forEach(tally.refusals()::initLabelValues);
         List.of("502", "504").forEach(tally.failures()::initLabelValues);
     }
 
@@ -47,7 +49,11 @@ final class ProxyMetrics {
         reroutes.inc();
     }
 
-    void heldFor(long nanos) {
-        holds.observe(Unit.nanosToSeconds(nanos));
+    void retried() {
+        retries.inc();
+    }
+
+    void heldFor(Duration time) {
+        holds.observe(Unit.nanosToSeconds(time.toNanos()));
     }
 }

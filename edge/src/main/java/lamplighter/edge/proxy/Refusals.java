@@ -28,6 +28,8 @@ public final class Refusals {
             case LEASE_LAPSED -> "The app's box has lost its lease.";
             case STARTING -> "This edge is starting.";
             case BUCKET_AWAY -> "The bucket cannot be reached.";
+            case UNREACHABLE -> "The app's box takes no connection.";
+            case OVERLOADED -> "Too many requests are waiting.";
             case DAMAGED -> "The bucket is damaged, and awaits recovery.";
         };
     }

@@ -23,17 +23,22 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.node.HostPort;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.routing.Decision;
+import lamplighter.protocol.routing.HeldRequests;
+import lamplighter.protocol.routing.Routing;
 import lamplighter.transport.BoxPort;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
@@ -43,9 +48,11 @@ import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The proxy between a real client and real TLS boxes, with the router's decisions scripted. */
-class ProxyTest implements Routes {
+class ProxyTest implements Routing {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     private static final Identity KEY = Identity.generate();
 
@@ -54,7 +61,11 @@ class ProxyTest implements Routes {
     private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
     private final List<String> served = new CopyOnWriteArrayList<>();
     private volatile Decision decision = new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
-    private HeldRequests room;
+    private final Set<String> heardFrom = ConcurrentHashMap.newKeySet();
+    private final Set<String> undialled = ConcurrentHashMap.newKeySet();
+    private volatile Settings settings = Settings.DEFAULT;
+    private Relay relay;
+    private HeldRequests held;
     private InetSocketAddress edge;
     private HttpClient client;
 
@@ -65,8 +76,28 @@ class ProxyTest implements Routes {
     }
 
     @Override
-    public void await(String hostname, Decision held, Runnable retry) {
+    public void await(String hostname, Decision current, Runnable retry) {
         waiters.add(retry);
+    }
+
+    @Override
+    public Settings settings() {
+        return settings;
+    }
+
+    @Override
+    public HeldRequests.Account account(String hostname, Refusal reason) {
+        return new HeldRequests.Account("shop", "box");
+    }
+
+    @Override
+    public void replied(Member box) {
+        heardFrom.add(box.box());
+    }
+
+    @Override
+    public void dialFailed(String incarnation) {
+        undialled.add(incarnation);
     }
 
     @AfterEach
@@ -76,9 +107,9 @@ class ProxyTest implements Routes {
     }
 
     private void start(int seats, Duration patience) throws IOException {
-        room = new HeldRequests(seats, patience);
-        edge = Relay.toBoxes(group, Limits.BOX, KEY, new Proxy(this, TrustedProxies.NONE, room, metrics))
-                .listen(ANY_PORT);
+        held = new HeldRequests(seats, patience);
+        relay = Relay.toBoxes(group, Limits.BOX, KEY, new Proxy(this, TrustedProxies.NONE, held, metrics));
+        edge = relay.listen(ANY_PORT);
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(ProxySelector.of(edge))
@@ -90,8 +121,8 @@ class ProxyTest implements Routes {
     }
 
     private Decision.Forward box(String name, long generation, Handler handler) throws IOException {
-        Relay relay = Relay.toApps(group, Limits.BOX, handler);
-        var port = new BoxPort(KEY, relay, Runnable::run, (_, verdict) -> verdict.accept(true), _ -> null);
+        Relay toApps = Relay.toApps(group, Limits.BOX, handler);
+        var port = new BoxPort(KEY, toApps, Runnable::run, (_, verdict) -> verdict.accept(true), _ -> null);
         return routeTo(name, generation, HostPort.of(port.listen(ANY_PORT)).toString());
     }
 
@@ -146,12 +177,13 @@ class ProxyTest implements Routes {
         });
         var reply = post();
         Runnable wake = waiters.poll(30, SECONDS);
-        assertThat(room.seated()).isOne();
+        assertThat(held.count()).isOne();
         decision = box("heir", 2, this::serve);
         wake.run();
         assertThat(reply.join().body()).isEqualTo("served");
         assertThat(served).containsExactly("shop@2");
-        assertThat(room.seated()).isZero();
+        assertThat(heardFrom).containsExactlyInAnyOrder("old", "heir");
+        assertThat(held.count()).isZero();
     }
 
     @Test
@@ -176,12 +208,50 @@ class ProxyTest implements Routes {
 
     @Test
     void aBoxThatTakesNoConnectionIsARefusal() throws IOException {
-        start();
+        start(10, Duration.ofMillis(300));
         try (var unused = new Socket()) {
             unused.bind(ANY_PORT);
             decision = routeTo("gone", 1, "127.0.0.1:" + unused.getLocalPort());
             assertRefused(post().join(), 503, "unreachable");
+            assertThat(undialled).containsExactly("gone");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GET, true, 200", "HEAD, true, 200", "GET, false, 502", "DELETE, true, 502"})
+    void onlyAReadGoesToTheHeirOfABoxThatLeftItUnansweredAndOnlyIfAskedTo(String method, boolean retryReads, int status)
+            throws Exception {
+        start();
+        settings = settings.withRetryReads(retryReads);
+        var reply = sendToABoxThatDies(method, box("heir", 2, this::serve));
+
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(served).hasSize(status == 200 ? 1 : 0);
+    }
+
+    @Test
+    void aReadThatAnAppMayHaveSeenIsNeverCalledRefused() throws Exception {
+        start(10, Duration.ofMillis(300));
+        settings = settings.withRetryReads(true);
+        var reply = sendToABoxThatDies("GET", new Decision.Refuse(Refusal.NO_OWNER));
+
+        assertThat(reply.statusCode()).isEqualTo(502);
+        assertThat(reply.headers().firstValue("Lamplighter-Refused")).isEmpty();
+    }
+
+    private HttpResponse<String> sendToABoxThatDies(String method, Decision afterwards) throws Exception {
+        var arrived = new CompletableFuture<Exchange>();
+        Decision.Forward doomed = box("doomed", 1, arrived::complete);
+        decision = doomed;
+        var reply = client.sendAsync(
+                HttpRequest.newBuilder(URI.create("http://shop.example/"))
+                        .method(method, HttpRequest.BodyPublishers.noBody())
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+        arrived.get(30, SECONDS);
+        decision = afterwards;
+        relay.abandon(Proxy.upstream(doomed.owner()));
+        return reply.get(30, SECONDS);
     }
 
     @Test
@@ -201,7 +271,7 @@ class ProxyTest implements Routes {
             assertThat(waiters.poll(30, SECONDS)).isNotNull();
             assertRefused(post().join(), 503, "overloaded");
         }
-        for (int i = 0; i < 3000 && room.seated() > 0; i++) {
+        for (int i = 0; i < 3000 && held.count() > 0; i++) {
             Thread.sleep(10);
         }
         var second = post();

@@ -155,7 +155,9 @@ public final class Box {
         if (incarnation != null && incarnation.holdings() == null) {
             return past.isEmpty() ? RosterPolling.Awaited.FIRST_ADMISSION : RosterPolling.Awaited.READMISSION;
         }
-        return drained == null ? RosterPolling.Awaited.NOTHING : RosterPolling.Awaited.NEW_HEIRS;
+        return drained == null && (incarnation == null || !incarnation.isUnreachable())
+                ? RosterPolling.Awaited.NOTHING
+                : RosterPolling.Awaited.NEW_HEIRS;
     }
 
     private void rosterRead() {
@@ -244,6 +246,11 @@ public final class Box {
         @Override
         public void died(String cause) {
             end(cause, true);
+        }
+
+        @Override
+        public void expectNewHeirs() {
+            polling.expectNews();
         }
 
         @Override

@@ -1,10 +1,10 @@
 package lamplighter.protocol.box;
 
 import java.time.Duration;
+import java.util.Set;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
-import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
@@ -13,37 +13,46 @@ final class Condition {
     private static final int STRIKES_FOR_PROBATION = 2;
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(30);
     private static final int MOST_DOUBLINGS = 3;
-    private static final Duration EDGES_RECHECKED = Duration.ofSeconds(60);
+    private static final Duration RELAPSE_WITHIN = Duration.ofMinutes(10);
 
     private final Context context;
-    private final LocalTick probationEnds;
+    private LocalTick probationEnds;
     private BoxState reported = BoxState.SERVING;
-    private boolean edgesPublished;
-    private LocalTick edgesChecked = LocalTick.LONG_AGO;
+    private int relapses;
+    private LocalTick reachedAgainAt = LocalTick.LONG_AGO;
 
     Condition(Context context, int strikes) {
         this.context = context;
-        int doublings = Math.min(MOST_DOUBLINGS, strikes - STRIKES_FOR_PROBATION);
-        probationEnds =
-                doublings < 0 ? LocalTick.LONG_AGO : context.now().plus(FIRST_PROBATION.multipliedBy(1L << doublings));
+        probationEnds = probation(strikes - STRIKES_FOR_PROBATION);
     }
 
-    /** @param complaint why the box cannot serve, or null */
-    BoxState state(boolean draining, @Nullable String complaint, boolean deserted) {
-        if (deserted && context.elapsed(edgesChecked, EDGES_RECHECKED)) {
-            edgesChecked = context.now();
-            EdgeDirectory.anyPublished(context, any -> edgesPublished = any);
+    /**
+     * @param complaint why the box cannot serve, or null
+     * @param unreachedBy the edges that cannot reach it, if it is to blame for that
+     */
+    BoxState state(boolean draining, @Nullable String complaint, Set<String> unreachedBy) {
+        if (reported == BoxState.UNREACHABLE && unreachedBy.isEmpty()) {
+            // A path that comes and goes must not have slots moved to and fro.
+            relapses = context.elapsed(reachedAgainAt, RELAPSE_WITHIN) ? 0 : relapses + 1;
+            reachedAgainAt = context.now();
+            probationEnds = probationEnds.orLater(probation(relapses - 1));
         }
         if (draining) {
             return now(BoxState.DRAINING, "it was asked to stop");
         } else if (complaint != null) {
             return now(BoxState.UNWELL, complaint);
-        } else if (deserted && edgesPublished) {
-            return now(BoxState.UNREACHABLE, "no edge has reached it lately");
+        } else if (!unreachedBy.isEmpty()) {
+            return now(BoxState.UNREACHABLE, "requests from " + String.join(", ", unreachedBy) + " do not reach it");
         } else if (context.now().isBefore(probationEnds)) {
-            return now(BoxState.PROBATION, "it keeps crashing, and earns no apps until it has stayed up");
+            return now(BoxState.PROBATION, "it keeps crashing or being cut off, and earns no apps for a while");
         }
         return now(BoxState.SERVING, "nothing is wrong with it");
+    }
+
+    private LocalTick probation(int doublings) {
+        return doublings < 0
+                ? LocalTick.LONG_AGO
+                : context.now().plus(FIRST_PROBATION.multipliedBy(1L << Math.min(MOST_DOUBLINGS, doublings)));
     }
 
     private BoxState now(BoxState state, String why) {

@@ -17,17 +17,22 @@ import lamplighter.protocol.link.LinkListener;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.ownership.Holding;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /** The edges linked to one incarnation. It gives each its word: how long the lease runs, and which slots it holds. */
 final class EdgeSessions {
-    /** What the audience needs from its incarnation. */
+    /** What the sessions need from their incarnation. */
     interface Speaker {
         LocalTick leaseUntil();
 
-        long epoch();
+        Roster roster();
+
+        /** Edges have ceased to reach this box, or reach it again. */
+        void reachChanged();
 
         Collection<Holding> holdings();
 
@@ -39,7 +44,7 @@ final class EdgeSessions {
 
     private static final Duration GATHER = Duration.ofMillis(2);
     /** An edge asks for the word every few seconds, so one that has been quiet for this long is gone. */
-    private static final Duration EDGE_SILENT = Duration.ofSeconds(12);
+    static final Duration EDGE_SILENT = Duration.ofSeconds(12);
     /** A smaller extension of the lease is not worth a message. */
     private static final Duration WORTH_TELLING = Duration.ofSeconds(1);
 
@@ -49,6 +54,8 @@ final class EdgeSessions {
     private final Speaker speaker;
     private final Debouncer flush;
     private final Set<Session> sessions = new LinkedHashSet<>();
+    private final RollCall rollCall;
+    private @Nullable Session heardLast;
     private LocalTick toldUntil = LocalTick.LONG_AGO;
     private LocalTick lastHeard;
     private LocalTick heardSince;
@@ -60,6 +67,7 @@ final class EdgeSessions {
         this.incarnation = incarnation;
         this.speaker = speaker;
         flush = new Debouncer(context, GATHER, this::flush);
+        rollCall = new RollCall(context, new ForRollCall());
         lastHeard = context.now();
         heardSince = lastHeard;
     }
@@ -78,7 +86,12 @@ final class EdgeSessions {
                 .toList();
     }
 
-    boolean isDeserted() {
+    /** The edges whose requests cannot reach this box, if it is to blame for that. */
+    Set<String> complainants() {
+        return rollCall.complainants();
+    }
+
+    private boolean isDeserted() {
         return context.elapsed(lastHeard, EDGE_SILENT);
     }
 
@@ -132,6 +145,40 @@ final class EdgeSessions {
         }
     }
 
+    private final class ForRollCall implements RollCall.Host {
+        @Override
+        public void pingOne() {
+            if (heardLast != null && sessions.contains(heardLast)) {
+                heardLast.link.send(new ToEdge.Ping());
+            }
+        }
+
+        @Override
+        public void pingAll() {
+            sessions.stream()
+                    .filter(session -> session.hint != 0)
+                    .forEach(session -> session.link.send(new ToEdge.Ping()));
+        }
+
+        @Override
+        public Roster roster() {
+            return speaker.roster();
+        }
+
+        @Override
+        public @Nullable Member self() {
+            return roster().members().stream()
+                    .filter(member -> member.incarnation().equals(incarnation))
+                    .findFirst()
+                    .orElse(null);
+        }
+
+        @Override
+        public void reachChanged() {
+            speaker.reachChanged();
+        }
+    }
+
     private final class Session implements LinkListener<ToBox> {
         final Link<ToEdge> link;
         final Set<Integer> changed = new TreeSet<>();
@@ -181,6 +228,8 @@ final class EdgeSessions {
                     lastHeard = hintAt;
                     owed = true;
                     flush.request();
+                    heardLast = this;
+                    rollCall.heard(hello.edgeName(), asked.reach());
                 }
                 speaker.heard(hello.edge(), message);
             }
@@ -205,7 +254,8 @@ final class EdgeSessions {
                     : 0;
             long bucketAge =
                     context.now().since(context.bucketHealth().answeredAt()).toMillis();
-            link.send(new ToEdge.Word(hint, leaseMillis, speaker.epoch(), held, dropped, bucketAge, newestCatalog));
+            link.send(new ToEdge.Word(
+                    hint, leaseMillis, speaker.roster().epoch(), held, dropped, bucketAge, newestCatalog));
         }
     }
 }

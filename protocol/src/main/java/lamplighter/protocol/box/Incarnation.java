@@ -52,6 +52,9 @@ final class Incarnation {
 
         /** A lapse has ended. */
         void resumed();
+
+        /** The roster is about to change on this box's account, and no edge may be able to say so. */
+        void expectNewHeirs();
     }
 
     /** How soon a beat says that the claims are done, for {@code status}. */
@@ -150,6 +153,10 @@ final class Incarnation {
         duty.reconsider(); // Under throttling the next read of the roster is far off, and the wardens may be dead.
     }
 
+    boolean isUnreachable() {
+        return !edgeSessions.complainants().isEmpty();
+    }
+
     void stateChanged() {
         beatWriter.beatSoon();
     }
@@ -239,7 +246,7 @@ final class Incarnation {
                     id,
                     sequence,
                     profile,
-                    condition.state(agent.isDraining(), complaint(), edgeSessions.isDeserted()),
+                    condition.state(agent.isDraining(), complaint(), edgeSessions.complainants()),
                     lease.covering(stated).toMillis(),
                     self == null ? 0 : self.admitted(),
                     vacancy.follows(),
@@ -339,8 +346,14 @@ final class Incarnation {
         }
 
         @Override
-        public long epoch() {
-            return follower.roster().epoch();
+        public Roster roster() {
+            return follower.roster();
+        }
+
+        @Override
+        public void reachChanged() {
+            beatWriter.beatSoon();
+            agent.expectNewHeirs();
         }
 
         @Override

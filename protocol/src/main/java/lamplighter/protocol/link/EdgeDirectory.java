@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
@@ -34,20 +35,32 @@ public final class EdgeDirectory {
      * The stored object, oldest edge first.
      *
      * @param seen when each name was last known to be running; see {@link EdgeRegistration}
+     * @param reports by the edge's name; see {@link ReachReports}
      */
     public record Listing(
             String write,
             List<EdgeProfile> edges,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-            Map<String, StoreTime> seen) {
-        private static final Listing NONE = new Listing("", List.of(), Map.of());
+            Map<String, StoreTime> seen,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            Map<String, ReachReports.Report> reports) {
+        private static final Listing NONE = new Listing("", List.of(), Map.of(), Map.of());
 
         public Listing {
             requireNonNull(edges);
         }
 
-        static Listing in(GetResult.@Nullable Found found) {
+        public Listing withReports(Map<String, ReachReports.Report> others) {
+            return new Listing(write, edges, seen, others);
+        }
+
+        public Write replacing(GetResult.Found found, String newWrite) {
+            return new Write(KEY, found.tag(), Json.encode(new Listing(newWrite, edges, seen, reports)));
+        }
+
+        public static Listing in(GetResult.@Nullable Found found) {
             return found == null
                     ? NONE
                     : Json.decode(found.body(), Listing.class).orElse(NONE);
@@ -77,14 +90,6 @@ public final class EdgeDirectory {
         }
     }
 
-    public static void anyPublished(Context context, Consumer<Boolean> any) {
-        RetriedReads.object(context, KEY, found -> any.accept(!edgesIn(found).isEmpty()));
-    }
-
-    private static List<EdgeProfile> edgesIn(GetResult.@Nullable Found found) {
-        return Listing.in(found).edges();
-    }
-
     private boolean knows(String key) {
         return known.stream().anyMatch(edge -> edge.key().equals(key));
     }
@@ -100,7 +105,7 @@ public final class EdgeDirectory {
             readAt = context.now();
             paidUntil = paidUntil.orLater(readAt).plus(READ_GAP);
             RetriedReads.object(context, KEY, found -> {
-                known = edgesIn(found);
+                known = Listing.in(found).edges();
                 reading = false;
                 // Edges reach a new box together. Only a "no" needs a read that began after the question.
                 waiting.stream().filter(late -> knows(late.key())).forEach(asked::add);

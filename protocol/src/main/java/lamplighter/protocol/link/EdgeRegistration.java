@@ -56,7 +56,7 @@ public final class EdgeRegistration {
     private Optional<Write> over(GetResult.@Nullable Found found) {
         full = false;
         if (found == null) {
-            return Optional.of(new Write(EdgeDirectory.KEY, null, encode(List.of(edge), Map.of())));
+            return Optional.of(new Write(EdgeDirectory.KEY, null, encode(List.of(edge), Map.of(), Map.of())));
         }
         Listing stored = Listing.in(found);
         StoreTime now = found.now();
@@ -71,7 +71,8 @@ public final class EdgeRegistration {
         } else if (edges.size() < DATED_FROM || isDatedWithin(REDATE_AFTER, edge, stored, now)) {
             return Optional.empty();
         }
-        return Optional.of(new Write(EdgeDirectory.KEY, found.tag(), encode(edges, dates(edges, stored, now))));
+        return Optional.of(
+                new Write(EdgeDirectory.KEY, found.tag(), encode(edges, dates(edges, stored, now), stored.reports())));
     }
 
     private static boolean dropOneStale(List<EdgeProfile> edges, Listing stored, StoreTime now) {
@@ -105,7 +106,8 @@ public final class EdgeRegistration {
         return date != null && now.since(date).abs().compareTo(age) < 0;
     }
 
-    private byte[] encode(List<EdgeProfile> edges, Map<String, StoreTime> dates) {
-        return Json.encode(new Listing(context.uniqueId(), edges, dates));
+    private byte[] encode(
+            List<EdgeProfile> edges, Map<String, StoreTime> dates, Map<String, ReachReports.Report> reports) {
+        return Json.encode(new Listing(context.uniqueId(), edges, dates, reports));
     }
 }

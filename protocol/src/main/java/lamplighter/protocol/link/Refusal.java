@@ -7,7 +7,7 @@ public enum Refusal {
     UNKNOWN_HOSTNAME,
     /** The hostname's box is dead, and no heir has claimed it yet. */
     NO_OWNER,
-    /** The edge has no current word from the hostname's box. */
+    /** The hostname's box does not answer the edge, or has no lease. */
     BOX_SILENT,
     /** The box does not hold the slot at that generation. */
     NOT_OWNER,
@@ -20,6 +20,10 @@ public enum Refusal {
     /** The edge has not read the roster and the catalog yet. */
     STARTING,
     BUCKET_AWAY,
+    /** The box takes no new connection. */
+    UNREACHABLE,
+    /** There is no place left to hold the request in. */
+    OVERLOADED,
     /** The bucket is not trusted until {@code recover}. */
     DAMAGED;
 

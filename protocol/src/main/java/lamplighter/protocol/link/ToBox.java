@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface ToBox {
     /** Opens every link. {@code edge} names one run of an edge; a box that is another incarnation hangs up. */
-    record Hello(String incarnation, String edge, String pool) implements ToBox {}
+    record Hello(String incarnation, String edge, String pool) implements ToBox {
+        /** The name that all runs of the edge share. */
+        public String edgeName() {
+            return edge.substring(0, Math.max(0, edge.lastIndexOf('/')));
+        }
+    }
 
     /**
      * Asks for the box's word, and tells it to look at the bucket now (rule 13).
@@ -23,12 +28,20 @@ public sealed interface ToBox {
      * @param epoch a roster that concerns this box, or 0
      * @param wanted slots that requests are waiting for
      * @param catalog the version of the edge's catalog, for the box to pass on to other edges
+     * @param reach null from an edge that does not answer a {@link ToEdge.Ping}
      */
     record Hint(
             long serial,
             long epoch,
             List<Integer> wanted,
-            @Nullable Long catalog) implements ToBox {}
+            @Nullable Long catalog,
+            @Nullable Reach reach) implements ToBox {}
+
+    /**
+     * @param works whether this edge's requests get through to the box
+     * @param blamed whether the {@link ReachReports}, as this edge last read them, blame the box
+     */
+    record Reach(boolean works, boolean blamed) {}
 
     /** A witness's answer to a {@link ToEdge.Challenge}. */
     record Vouch(long term, long serial) implements ToBox {}

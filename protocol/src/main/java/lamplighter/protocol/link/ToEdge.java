@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a box says to an edge. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
-@JsonSubTypes({@JsonSubTypes.Type(ToEdge.Word.class), @JsonSubTypes.Type(ToEdge.Challenge.class)})
+@JsonSubTypes({
+    @JsonSubTypes.Type(ToEdge.Word.class),
+    @JsonSubTypes.Type(ToEdge.Ping.class),
+    @JsonSubTypes.Type(ToEdge.Challenge.class)
+})
 public sealed interface ToEdge {
     /**
      * The box's lease, and how its holdings changed since its last word on this link.
@@ -31,6 +35,9 @@ public sealed interface ToEdge {
 
     /** @param leaving whether a handover has begun, so that it admits no more requests */
     record Held(int slot, long generation, long catalog, boolean leaving) {}
+
+    /** Asks for a {@link ToBox.Hint}, to learn whether the edge reaches the box. */
+    record Ping() implements ToEdge {}
 
     /** Asks the edge to witness this term. */
     record Challenge(long term, long serial) implements ToEdge {}

@@ -3,8 +3,10 @@ package lamplighter.protocol.placement;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.roster.Member;
@@ -18,8 +20,10 @@ import lamplighter.protocol.roster.Roster;
  * @param leaving the numbers of those whose slots move to the fit
  */
 public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> leaving) {
-    /** However many say that they cannot serve, no more than this share of the fleet is emptied for it. */
+    /** However many say that they are unwell, no more than this share of the fleet is emptied for it. */
     private static final double MOST_SICK_SHARE = 0.2;
+    /** A pool takes no slots while more than this share of it, and more than one box, is unreachable. */
+    private static final double CUT_POOL_SHARE = 0.05;
 
     /**
      * @param overdue members whose beats are late, and which may be the next to be sealed
@@ -27,17 +31,21 @@ public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> le
      */
     public static Fitness of(Roster roster, Predicate<Member> overdue, boolean edgesExist) {
         List<Member> all = roster.members();
-        Predicate<Member> complains =
-                member -> member.state() == BoxState.UNWELL || (edgesExist && member.state() == BoxState.UNREACHABLE);
-        boolean checkIsBad = 2 * all.stream().filter(complains).count() > all.size();
-        Predicate<Member> sick = member -> !checkIsBad && complains.test(member);
+        Predicate<Member> unwell = member -> member.state() == BoxState.UNWELL;
+        boolean checkIsBad = 2 * all.stream().filter(unwell).count() > all.size();
+        Predicate<Member> sick = member -> !checkIsBad && unwell.test(member);
+        // No cap applies: a box says this only when edges have reported that they reach other boxes better.
+        Predicate<Member> unreachable = member -> member.state() == BoxState.UNREACHABLE;
         Predicate<Member> going = member -> member.state() == BoxState.DRAINING || member.state() == BoxState.EVICTED;
         Predicate<Member> drained = member -> roster.drained().contains(member.box());
         Predicate<Member> staying = going.or(drained).negate();
-        Predicate<Member> sound = staying.and(sick.negate()).and(member -> member.state() != BoxState.PROBATION);
+        Predicate<Member> sound =
+                staying.and(sick.or(unreachable).negate()).and(member -> member.state() != BoxState.PROBATION);
 
-        List<Member> fit = all.stream().filter(sound.and(overdue.negate())).toList();
+        List<Member> fit =
+                outsideCutPools(all.stream().filter(sound.and(overdue.negate())).toList(), all);
         List<Member> lastResort = Stream.of(
+                        staying.and(overdue.or(unreachable).negate()),
                         going.negate().and(overdue.negate()).and(staying),
                         going.or(overdue).negate(),
                         going.negate())
@@ -49,6 +57,7 @@ public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> le
         var leaving = new HashSet<Integer>();
         all.stream().filter(staying.negate()).forEach(member -> leaving.add(member.number()));
         leaving.removeAll(ShutdownQueue.queued(roster));
+        all.stream().filter(unreachable).forEach(member -> leaving.add(member.number()));
         if (all.stream().anyMatch(sick)) {
             int[] loads = Loads.byIndex(roster);
             all.stream()
@@ -59,5 +68,20 @@ public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> le
                     .forEach(member -> leaving.add(member.number()));
         }
         return new Fitness(fit, lastResort, leaving);
+    }
+
+    /** The boxes of a pool that is cut off say so a moment apart. Those that have yet to must not be given its slots. */
+    private static List<Member> outsideCutPools(List<Member> fit, List<Member> all) {
+        Map<String, List<Member>> pools = all.stream()
+                .collect(Collectors.groupingBy(member -> member.profile().pool()));
+        pools.values()
+                .removeIf(pool -> pool.stream()
+                                .filter(member -> member.state() == BoxState.UNREACHABLE)
+                                .count()
+                        <= Math.max(1, CUT_POOL_SHARE * pool.size()));
+        List<Member> outside = fit.stream()
+                .filter(member -> !pools.containsKey(member.profile().pool()))
+                .toList();
+        return outside.isEmpty() ? fit : outside;
     }
 }

@@ -18,53 +18,78 @@ import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.witness.Witness;
 import org.jspecify.annotations.Nullable;
 
-/** An edge's link to one member, and what the member's word says of its lease (rule 12). */
+/**
+ * An edge's link to one member: what the member's word says of its lease (rule 12), and whether the edge reaches it.
+ *
+ * <p>A box answers every hint with its word, so a hint is also the ping. Requests need new connections as well, which a
+ * link that is up says nothing about, so a {@link TrialDial} settles any doubt about those.
+ */
 final class BoxSession {
-    /** What a contact needs from its router. */
-    interface Hearer {
+    /** What a session needs from its router. */
+    interface Listener {
         long catalogVersion();
 
+        /** Whether the edges' reports put the fault with this box. */
+        boolean isBlamed(Member member);
+
         /** @param first whether it is the first word on a link, and so lists all that the box holds */
-        void heard(BoxSession contact, ToEdge.Word word, boolean first);
+        void heard(BoxSession session, ToEdge.Word word, boolean first);
 
         void withdrew(ToBox.Withdrawal withdrawal);
 
+        /** The box has fallen silent. */
+        void suspected(BoxSession session);
+
+        /** The box answers again, or its lease runs again. */
+        void revived();
+
         /** The box's lease is over as far as this edge knows, and it has stopped answering. */
-        void lost(BoxSession contact);
+        void lost(BoxSession session);
     }
 
+    /** How often a box with no traffic is asked for its word. */
     private static final Duration ASK_EVERY = Duration.ofSeconds(6);
-    /** A link that leaves a hint unanswered for this long is replaced, once the last word has run out. */
+    /** A link that leaves a hint unanswered for this long is given up, once the last word has run out. */
     private static final Duration UNANSWERED = Duration.ofSeconds(3);
 
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
 
     final Member member;
+    final SilenceDetector silence = new SilenceDetector();
+    private final Context outer;
     private final Scope scope;
     private final Context context;
     private final Links links;
     private final ToBox.Hello hello;
-    private final Hearer hearer;
+    private final Listener listener;
     private final Witness witness;
 
     private volatile LocalTick leaseUntil = LocalTick.LONG_AGO;
+    private volatile LocalTick lastLeaseEnd = LocalTick.LONG_AGO;
     private volatile boolean hasAnswered;
     private @Nullable Connection connection;
     private boolean started;
     private Duration retry = FIRST_RETRY;
+    private LocalTick nextAsk = LocalTick.LONG_AGO;
     private long epoch;
     private final Set<Integer> wanted = new TreeSet<>();
     private boolean hintQueued;
 
-    BoxSession(Context outer, Member member, Links links, ToBox.Hello hello, Hearer hearer) {
+    private boolean dialling;
+    private LocalTick nextTrial = LocalTick.LONG_AGO;
+    private boolean lastDialFailed;
+    private LocalTick dialSucceededAt = LocalTick.LONG_AGO;
+
+    BoxSession(Context outer, Member member, Links links, ToBox.Hello hello, Listener listener) {
+        this.outer = outer;
         scope = new Scope(outer);
         context = scope.context();
         this.member = member;
         this.links = links;
         this.hello = hello;
-        this.hearer = hearer;
-        witness = new Witness(context, member, hearer::withdrew);
+        this.listener = listener;
+        witness = new Witness(context, member, listener::withdrew);
         epoch = member.admitted();
     }
 
@@ -73,15 +98,75 @@ final class BoxSession {
         return leaseUntil;
     }
 
+    /** The latest moment for which the box has ever claimed a lease. Any thread may ask. */
+    LocalTick lastLeaseEnd() {
+        return lastLeaseEnd;
+    }
+
     /** Whether the box has given its word, or a first attempt to get it has failed. Any thread may ask. */
     boolean hasAnswered() {
         return hasAnswered;
+    }
+
+    /** Whether requests cannot get through: the box takes no new connection, or its link has stayed silent. */
+    boolean isFailing() {
+        return lastDialFailed || (isLinked() && silence.isLasting());
+    }
+
+    /** As {@link #isFailing}, but a shorter silence will do. */
+    boolean isDoubtful() {
+        return lastDialFailed || (isLinked() && silence.isSuspected());
+    }
+
+    boolean tookConnectionSince(LocalTick moment) {
+        return !dialSucceededAt.isBefore(moment);
     }
 
     void start() {
         if (!started) {
             started = true;
             connect();
+        }
+    }
+
+    /**
+     * Called every {@link SilenceDetector#TICK}.
+     *
+     * @param pingEvery after how many ticks with no sign of life a box that has traffic is pinged
+     * @return whether it has traffic
+     */
+    boolean tick(LocalTick now, int pingEvery) {
+        if (!started) {
+            return false;
+        }
+        boolean wasSuspected = silence.isSuspected();
+        silence.tick();
+        if (silence.isSuspected() && !wasSuspected) {
+            listener.suspected(this);
+        } else if (wasSuspected && !silence.isSuspected()) {
+            listener.revived();
+        }
+        if (silence.needsPing(pingEvery) || !now.isBefore(nextAsk)) {
+            ping();
+        }
+        if (isFailing()) {
+            tryDial();
+        }
+        return silence.hasTraffic();
+    }
+
+    /** Asks for a sign of life, unless one is awaited already. */
+    void ping() {
+        if (connection != null && !silence.isAwaitingAnswer()) {
+            connection.hint();
+        }
+    }
+
+    /** Finds out whether the box takes new connections. Without a link, the attempts to make one show that. */
+    void tryDial() {
+        if (isLinked() && !dialling && !context.now().isBefore(nextTrial)) {
+            dialling = true;
+            TrialDial.start(outer.scheduler(), scope, links, member, hello, this::trialEnded);
         }
     }
 
@@ -118,13 +203,7 @@ final class BoxSession {
         }
     }
 
-    private void connect() {
-        connection = new Connection();
-        connection.link.send(hello);
-        connection.hint();
-    }
-
-    private void hintSoon() {
+    void hintSoon() {
         if (!hintQueued) {
             hintQueued = true;
             context.scheduler().execute(() -> {
@@ -136,20 +215,53 @@ final class BoxSession {
         }
     }
 
+    private boolean isLinked() {
+        return connection != null && connection.answered > 0;
+    }
+
+    private void connect() {
+        connection = new Connection();
+        connection.link.send(hello);
+        connection.hint();
+    }
+
+    private void trialEnded(boolean succeeded) {
+        dialling = false;
+        noteDial(succeeded);
+        nextTrial = context.now().plus(context.jitter(succeeded ? FIRST_RETRY : LONGEST_RETRY.dividedBy(2)));
+        if (succeeded && connection != null && isLinked() && silence.isLasting()) {
+            // Only this link is dead. The trial is not kept in its place: its first word may be older than the link's
+            // last.
+            connection.drop();
+        }
+    }
+
+    private void noteDial(boolean succeeded) {
+        lastDialFailed = !succeeded;
+        if (succeeded) {
+            dialSucceededAt = context.now();
+        }
+    }
+
     private final class Connection implements LinkListener<ToEdge> {
         final Link<ToBox> link = links.open(member, this);
         private final TreeMap<Long, LocalTick> hintsSent = new TreeMap<>();
         private long serial;
         private long answered;
-        private Scheduler.Timer next = Scheduler.Timer.NONE;
+        private Scheduler.Timer deadline = Scheduler.Timer.NONE;
+        private boolean deadlineSet;
 
         void hint() {
-            if (serial == answered) {
-                next.cancel();
-                next = context.after(UNANSWERED, this::check);
+            LocalTick now = context.now();
+            if (!deadlineSet) {
+                deadlineSet = true;
+                deadline = context.after(UNANSWERED, this::check);
             }
-            hintsSent.put(++serial, context.now());
-            link.send(new ToBox.Hint(serial, epoch, List.copyOf(wanted), hearer.catalogVersion()));
+            hintsSent.put(++serial, now);
+            silence.asked();
+            nextAsk = now.plus(context.jitter(ASK_EVERY));
+            var reach = new ToBox.Reach(!isFailing(), listener.isBlamed(member));
+            link.send(new ToBox.Hint(serial, epoch, List.copyOf(wanted), listener.catalogVersion(), reach));
             wanted.clear();
         }
 
@@ -160,6 +272,7 @@ final class BoxSession {
             }
             switch (message) {
                 case ToEdge.Word word -> heard(word);
+                case ToEdge.Ping _ -> hint();
                 case ToEdge.Challenge challenge -> witness.answer(challenge).ifPresent(link::send);
             }
         }
@@ -167,12 +280,21 @@ final class BoxSession {
         @Override
         public void closed() {
             if (equals(connection)) {
-                next.cancel();
+                deadline.cancel();
                 connection = null;
                 hasAnswered = true;
+                silence.asked();
+                if (answered == 0) {
+                    noteDial(false);
+                }
                 context.after(context.jitter(retry), BoxSession.this::connect);
                 retry = Spans.min(LONGEST_RETRY, retry.multipliedBy(2));
             }
+        }
+
+        void drop() {
+            link.close();
+            closed();
         }
 
         private void heard(ToEdge.Word word) {
@@ -180,31 +302,45 @@ final class BoxSession {
             if (asked == null) {
                 return;
             }
+            LocalTick now = context.now();
+            boolean wasUsable = !silence.isSuspected() && now.isBefore(leaseUntil);
             boolean first = answered == 0;
-            if (word.hint() != answered) {
-                answered = word.hint();
-                hintsSent.headMap(answered).clear();
-                next.cancel();
-                next = answered == serial
-                        ? context.after(context.jitter(ASK_EVERY), this::hint)
-                        : context.after(UNANSWERED, this::check);
+            if (first) {
+                noteDial(true);
             }
             retry = FIRST_RETRY;
             // Other threads route meanwhile. They must not see a slot as held while its box's lease seems over.
             LocalTick until = asked.plus(Duration.ofMillis(word.leaseMillis()));
             leaseUntil = until.orLater(leaseUntil);
-            hearer.heard(BoxSession.this, word, first);
+            if (word.leaseMillis() > 0) {
+                lastLeaseEnd = until.orLater(lastLeaseEnd);
+            }
+            listener.heard(BoxSession.this, word, first);
             leaseUntil = until;
             hasAnswered = true;
+            // A word that the box sent unasked does not show that anything gets through to it.
+            if (word.hint() != answered) {
+                answered = word.hint();
+                hintsSent.headMap(answered).clear();
+                silence.answered(first ? null : now.since(asked));
+            }
+            if (!wasUsable && !silence.isSuspected() && now.isBefore(until)) {
+                listener.revived();
+            }
         }
 
         private void check() {
-            if (context.now().isBefore(leaseUntil)) {
-                next = context.at(leaseUntil, this::check);
+            LocalTick oldest = hintsSent.get(answered + 1);
+            if (oldest == null) {
+                deadlineSet = false;
+                return;
+            }
+            LocalTick due = oldest.plus(UNANSWERED).orLater(leaseUntil);
+            if (context.now().isBefore(due)) {
+                deadline = context.at(due, this::check);
             } else {
-                link.close();
-                closed();
-                hearer.lost(BoxSession.this);
+                drop();
+                listener.lost(BoxSession.this);
             }
         }
     }

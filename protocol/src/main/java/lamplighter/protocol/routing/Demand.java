@@ -26,14 +26,14 @@ final class Demand {
 
     private final Context context;
     private final Routes routes;
-    private final BoxSessions fleet;
+    private final BoxSessions sessions;
     private final Set<Integer> fresh = new ConcurrentSkipListSet<>();
     private final Map<Integer, Want> wants = new LinkedHashMap<>();
 
-    Demand(Context context, Routes routes, BoxSessions fleet) {
+    Demand(Context context, Routes routes, BoxSessions sessions) {
         this.context = context;
         this.routes = routes;
-        this.fleet = fleet;
+        this.sessions = sessions;
     }
 
     /** Any thread may call. */
@@ -65,11 +65,11 @@ final class Demand {
 
     private void tell(int slot, Want want, Roster roster, LocalTick now) {
         Routes.Route route = routes.get(slot);
-        BoxSession heir = route != null && route.hasHolder() ? null : fleet.contact(roster.heir(slot));
+        BoxSession heir = route != null && route.hasHolder() ? null : sessions.of(roster.heir(slot));
         if (heir != null
                 && (!heir.equals(want.toldWhom) || want.told.plus(TELL_AGAIN).isBefore(now))) {
             want.told = now;
-            fleet.want(heir, slot);
+            sessions.want(heir, slot);
         }
         want.toldWhom = heir;
     }

@@ -3,12 +3,14 @@ package lamplighter.protocol.routing;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Debouncer;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.EdgeRegistration;
 import lamplighter.protocol.link.Refusal;
@@ -25,15 +27,24 @@ import org.jspecify.annotations.Nullable;
  * Decides where an edge sends each request, and refuses rather than guesses (rule 12).
  *
  * <p>The catalog gives the hostname's slot. The slot's owner, its generation and its lease come from the boxes' own word,
- * so an edge reads no binding, however many slots move. A request waits only through a handover, an outage of the bucket
- * or the edge's own start. An orphan's is refused, and its heir is told that the slot is wanted.
+ * so an edge reads no binding, however many slots move. Requests wait through a handover, the silence of a box that may
+ * still have its lease, an outage of the bucket or the edge's own start. An orphan's are refused, and its heir is told that
+ * the slot is wanted.
  */
-public final class Router {
+public final class Router implements Routing {
     /** A box that serves a slot. */
     public record Holder(Member member, long generation) {}
 
+    /** The proxy's connections for requests. Called on the protocol thread. */
+    public interface Upstreams {
+        /** The box is suspected. Requests that have not been sent to it yet are to be routed again. */
+        void recall(Member box);
+
+        /** The box is gone, or cannot be heard and has no lease that this edge knows of. Its connections are to close. */
+        void abandon(Member box);
+    }
+
     private static final Duration POLL = Duration.ofMillis(400);
-    private static final Duration TICK = Duration.ofMillis(100);
     private static final Duration GATHER = Duration.ofMillis(2);
     /** Once a new edge is ready, the boxes that requests want have this long before it calls the rest. */
     private static final Duration HEAD_START = Duration.ofMillis(300);
@@ -43,22 +54,26 @@ public final class Router {
     private static final Duration BUCKET_AWAY = Duration.ofMillis(1200);
     /** After it returns, boxes get this long to resume. */
     private static final Duration BOXES_RESUME = Duration.ofSeconds(6);
+    /** A silent box may have beaten once more than it told this edge, and its seal takes a moment. */
+    private static final Duration SEALED_WITHIN = Duration.ofSeconds(5);
     /** A released slot that nobody has claimed for this long is an orphan. */
     private static final Duration HANDOVER = Duration.ofSeconds(8);
     /** A box that left with nothing in hand may still have replies on their way to slow clients. */
     private static final Duration LAST_REPLIES = Duration.ofSeconds(30);
 
     private final Context context;
-    private final Consumer<Member> abandon;
+    private final Upstreams upstreams;
     private final RosterFollower follower;
     private final CatalogFollower catalog;
     private final Routes routes;
-    private final BoxSessions fleet;
+    private final BoxSessions sessions;
     private final Demand demand;
     private final Staleness staleness;
+    private final ReachReporter reach;
     private final Waiters waiters;
-    private final EdgeKeyPublisher announcement;
+    private final EdgeKeyPublisher publisher;
     private final Debouncer review;
+    private final Set<String> failedDials = ConcurrentHashMap.newKeySet();
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     /** Slots from this one on were opened too lately to have been claimed. Negative before the first roster. */
     private volatile int firstNewSlot = -1;
@@ -66,28 +81,25 @@ public final class Router {
     private boolean started;
     private boolean wasReady;
 
-    /**
-     * @param abandon closes the connections to a box that is gone, or that cannot be heard and has no lease that this
-     *     edge knows of; it is called on the protocol thread
-     */
-    public Router(Context context, EdgeProfile profile, Links links, Consumer<Member> abandon) {
+    public Router(Context context, EdgeProfile profile, Links links, Upstreams upstreams) {
         this.context = context;
-        this.abandon = abandon;
+        this.upstreams = upstreams;
         follower = new RosterFollower(context, this::rosterChanged);
         waiters = new Waiters(context, this::route);
-        announcement = new EdgeKeyPublisher(context, profile, this::announced);
+        publisher = new EdgeKeyPublisher(context, profile, this::published);
         review = new Debouncer(context, GATHER, waiters::review);
         catalog = new CatalogFollower(context, review::request);
         staleness = new Staleness(context);
         routes = new Routes(this::routeChanged);
         String run = profile.name() + "/" + context.uniqueId();
-        var hearing = new Hearing();
-        fleet = new BoxSessions(
+        var events = new SessionEvents();
+        sessions = new BoxSessions(
                 context,
                 member -> new BoxSession(
-                        context, member, links, new ToBox.Hello(member.incarnation(), run, profile.pool()), hearing),
+                        context, member, links, new ToBox.Hello(member.incarnation(), run, profile.pool()), events),
                 this::left);
-        demand = new Demand(context, routes, fleet);
+        demand = new Demand(context, routes, sessions);
+        reach = new ReachReporter(context, profile.name(), sessions);
     }
 
     /** Begins to read the catalog and the roster, but tells nobody of this edge. It shortens a later {@link #start}. */
@@ -106,7 +118,7 @@ public final class Router {
         tick();
     }
 
-    /** Any thread may ask. The hostname is normalised. */
+    @Override
     public Decision route(String hostname) {
         return decide(hostname, true);
     }
@@ -121,7 +133,7 @@ public final class Router {
         Routes.Route route = routes.get(slot);
         return route == null || damage() != null || obstacle(slot, route) != null
                 ? null
-                : new Holder(route.contact().member, route.generation());
+                : new Holder(route.session().member, route.generation());
     }
 
     private Decision decide(String hostname, boolean wanted) {
@@ -129,7 +141,7 @@ public final class Router {
         long recoveredUpTo = catalog.recoveredUpTo();
         if (damage() != null) {
             return new Decision.Refuse(Refusal.DAMAGED);
-        } else if (version < 0 || !announcement.isPublished()) {
+        } else if (version < 0 || !publisher.isPublished()) {
             return new Decision.Hold(Refusal.STARTING);
         }
         Row row = catalog.lookup(hostname);
@@ -155,16 +167,48 @@ public final class Router {
         } else if (version < route.catalog() || recoveredUpTo < roster().floor()) {
             return new Decision.Hold(Refusal.STALE_CATALOG);
         }
+        if (wanted) {
+            route.session().silence.forwarded();
+        }
         return new Decision.Forward(
-                hostname, row.app(), row.slot(), route.contact().member, route.generation(), version);
+                hostname, row.app(), row.slot(), route.session().member, route.generation(), version);
     }
 
-    /**
-     * Runs the retry, on the protocol thread, once the hostname's decision is no longer the one given, or after about a
-     * second. For a {@link Decision.Hold}, or a {@link Decision.Forward} that the box refused. Any thread may call.
-     */
+    @Override
     public void await(String hostname, Decision decision, Runnable retry) {
         context.scheduler().execute(() -> waiters.add(hostname, decision, retry));
+    }
+
+    @Override
+    public Settings settings() {
+        return roster().settings();
+    }
+
+    @Override
+    public HeldRequests.Account account(String hostname, Refusal reason) {
+        Row row = catalog.lookup(hostname);
+        if (row == null
+                || reason == Refusal.STARTING
+                || reason == Refusal.BUCKET_AWAY
+                || (reason == Refusal.LEASE_LAPSED && isBucketAway())) {
+            return new HeldRequests.Account(row == null ? null : row.app(), null);
+        }
+        Routes.Route route = routes.get(row.slot());
+        return new HeldRequests.Account(
+                row.app(), route == null ? "" : route.session().member.incarnation());
+    }
+
+    @Override
+    public void replied(Member box) {
+        BoxSession session = sessions.of(box);
+        if (session != null) {
+            session.silence.replied();
+        }
+    }
+
+    @Override
+    public void dialFailed(String incarnation) {
+        failedDials.add(incarnation);
     }
 
     /** Any thread may ask. */
@@ -184,7 +228,7 @@ public final class Router {
 
     /** Whether boxes will not know this edge, because the fleet has too many. Any thread may ask. */
     public boolean isOneTooMany() {
-        return announcement.isRefused();
+        return publisher.isRefused();
     }
 
     /** Why the edge should be given no traffic, or null. An outage of the bucket is no reason. Any thread may ask. */
@@ -194,8 +238,11 @@ public final class Router {
             return EdgeRegistration.FULL;
         } else if (damage() != null) {
             return damage();
-        } else if (!announcement.isPublished() || catalog.version() < 0) {
+        } else if (!publisher.isPublished() || catalog.version() < 0) {
             return "this edge has yet to read the roster and the catalog";
+        }
+        if (reach.isAtFault()) {
+            return "this edge cannot reach many boxes that other edges reach";
         }
         return stale == Staleness.Level.CURRENT ? null : Staleness.describe(stale);
     }
@@ -205,34 +252,48 @@ public final class Router {
         return trouble() == null;
     }
 
-    /** How long the member's lease runs, by its own word. Any thread may ask. */
-    public Duration leaseLeft(Member member) {
-        BoxSession contact = fleet.contact(member);
-        LocalTick now = context.now();
-        return contact == null ? Duration.ZERO : contact.leaseUntil().leftAt(now);
+    /** Whether the member answers, and its lease runs by its own word. Any thread may ask. */
+    public boolean hears(Member member) {
+        BoxSession session = sessions.of(member);
+        return session != null
+                && !session.silence.isSuspected()
+                && context.now().isBefore(session.leaseUntil());
+    }
+
+    /** How many boxes this edge's requests cannot reach. Any thread may ask. */
+    public int unreachableBoxes() {
+        return reach.failingCount();
     }
 
     /** Why the slot cannot be forwarded to, or null if it can. */
     private @Nullable Decision obstacle(int slot, Routes.@Nullable Route route) {
         if (route == null) {
             Member heir = roster().heir(slot);
-            BoxSession contact = fleet.contact(heir);
-            boolean yetToAsk = heir != null && (contact == null || !contact.hasAnswered());
+            BoxSession session = sessions.of(heir);
+            boolean yetToAsk = heir != null && (session == null || !session.hasAnswered());
             return yetToAsk ? new Decision.Hold(Refusal.STARTING) : new Decision.Refuse(Refusal.NO_OWNER);
         }
-        boolean leaseRuns = context.now().isBefore(route.contact().leaseUntil());
+        boolean leaseRuns = context.now().isBefore(route.session().leaseUntil());
         if (!leaseRuns && !route.equals(routes.get(slot))) {
             return new Decision.Hold(Refusal.MOVING); // A word has changed both since the route was read.
         }
         return switch (route.standing()) {
-            case HELD -> leaseRuns ? null : unlessBucketAway(Refusal.BOX_SILENT);
-            case LEAVING -> leaseRuns ? new Decision.Hold(Refusal.MOVING) : unlessBucketAway(Refusal.BOX_SILENT);
+            case HELD -> leaseRuns && !route.session().silence.isSuspected() ? null : silent(route.session());
+            case LEAVING -> leaseRuns ? new Decision.Hold(Refusal.MOVING) : silent(route.session());
             case RELEASED ->
                 context.elapsed(route.since(), HANDOVER)
                         ? unlessBucketAway(Refusal.NO_OWNER)
                         : new Decision.Hold(Refusal.MOVING);
             case ORPHANED -> new Decision.Refuse(Refusal.NO_OWNER);
         };
+    }
+
+    /** The box is suspected, or its lease is not known to run. In an outage that is so of every box that still answers. */
+    private Decision silent(BoxSession session) {
+        boolean mayHaveLease = context.now().isBefore(session.lastLeaseEnd().plus(SEALED_WITHIN));
+        return mayHaveLease && (session.silence.isSuspected() || !isBucketAway())
+                ? new Decision.Hold(Refusal.BOX_SILENT)
+                : unlessBucketAway(Refusal.BOX_SILENT);
     }
 
     private Decision unlessBucketAway(Refusal refusal) {
@@ -253,15 +314,25 @@ public final class Router {
             holdForBucketUntil = context.now().plus(BOXES_RESUME);
         }
         staleness.review(Spans.max(follower.unanswered(), catalog.unanswered()), catalog.version());
+        sessions.tick(context.now());
+        if (!failedDials.isEmpty()) {
+            sessions.all().stream()
+                    .filter(session -> failedDials.contains(session.member.incarnation()))
+                    .forEach(BoxSession::tryDial);
+            failedDials.clear();
+        }
         waiters.review();
-        if (announcement.isPublished()) {
+        if (publisher.isPublished()) {
+            if (damage() == null) {
+                reach.tick();
+            }
             demand.passOn(roster());
         }
         if (!wasReady && isReady()) {
             wasReady = true;
-            context.after(HEAD_START, fleet::callAll);
+            context.after(HEAD_START, sessions::callAll);
         }
-        context.after(TICK, this::tick);
+        context.after(SilenceDetector.TICK, this::tick);
     }
 
     private void routeChanged(int slot) {
@@ -279,42 +350,60 @@ public final class Router {
         }
         if (follower.damage() != null && roster().halt() == null) {
             return;
-        } else if (announcement.isPublished()) {
-            fleet.follow(roster());
+        } else if (publisher.isPublished()) {
+            sessions.follow(roster());
             demand.passOn(roster());
         } else if (started) {
-            announcement.begin();
+            publisher.begin();
         }
     }
 
-    private void announced() {
+    private void published() {
         rosterChanged();
-        context.after(LATEST_CALL, fleet::callAll);
+        reach.poll();
+        context.after(LATEST_CALL, sessions::callAll);
     }
 
-    private void left(BoxSession contact) {
-        if (routes.memberLeft(contact, context.now())) {
+    private void left(BoxSession session) {
+        if (routes.memberLeft(session, context.now())) {
             context.report(
                     Event.BOX_ABANDONED,
                     "closing the connections to %s, incarnation %s: it has left the roster"
-                            .formatted(contact.member.box(), contact.member.incarnation()));
-            abandon.accept(contact.member);
+                            .formatted(session.member.box(), session.member.incarnation()));
+            upstreams.abandon(session.member);
         } else {
-            context.after(LAST_REPLIES, () -> abandon.accept(contact.member));
+            context.after(LAST_REPLIES, () -> upstreams.abandon(session.member));
         }
     }
 
-    private final class Hearing implements BoxSession.Hearer {
+    private final class SessionEvents implements BoxSession.Listener {
         @Override
         public long catalogVersion() {
             return catalog.version();
         }
 
         @Override
-        public void heard(BoxSession contact, ToEdge.Word word, boolean first) {
+        public void heard(BoxSession session, ToEdge.Word word, boolean first) {
             staleness.heard(word);
-            routes.learn(contact, word, first, context.now());
+            routes.learn(session, word, first, context.now());
             follower.reach(word.epoch(), () -> {});
+        }
+
+        @Override
+        public boolean isBlamed(Member member) {
+            return reach.blames(member);
+        }
+
+        @Override
+        public void suspected(BoxSession session) {
+            context.report(
+                    Event.BOX_SUSPECTED,
+                    "holding the requests for %s, which is silent".formatted(session.member.box()));
+            upstreams.recall(session.member);
+        }
+
+        @Override
+        public void revived() {
             if (!waiters.isEmpty() && !isBucketAway()) {
                 review.request();
             }
@@ -322,12 +411,12 @@ public final class Router {
 
         @Override
         public void withdrew(ToBox.Withdrawal withdrawal) {
-            fleet.tellWardens(withdrawal);
+            sessions.tellWardens(withdrawal);
         }
 
         @Override
-        public void lost(BoxSession contact) {
-            abandon.accept(contact.member);
+        public void lost(BoxSession session) {
+            upstreams.abandon(session.member);
         }
     }
 }

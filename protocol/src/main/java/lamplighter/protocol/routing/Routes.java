@@ -23,9 +23,9 @@ final class Routes {
     }
 
     /** @param since when it came to stand so */
-    record Route(BoxSession contact, long generation, long catalog, Standing standing, LocalTick since) {
+    record Route(BoxSession session, long generation, long catalog, Standing standing, LocalTick since) {
         Route standing(Standing next, LocalTick now) {
-            return new Route(contact, generation, catalog, next, now);
+            return new Route(session, generation, catalog, next, now);
         }
 
         boolean hasHolder() {
@@ -46,8 +46,8 @@ final class Routes {
         return routes.get(slot);
     }
 
-    void learn(BoxSession contact, ToEdge.Word word, boolean complete, LocalTick now) {
-        Set<Integer> slots = slotsOf.computeIfAbsent(contact, _ -> new TreeSet<>());
+    void learn(BoxSession session, ToEdge.Word word, boolean complete, LocalTick now) {
+        Set<Integer> slots = slotsOf.computeIfAbsent(session, _ -> new TreeSet<>());
         var dropped = new TreeSet<>(complete ? slots : word.dropped());
         for (ToEdge.Held held : word.held()) {
             dropped.remove(held.slot());
@@ -57,28 +57,28 @@ final class Routes {
             boolean newer = known == null || held.generation() > known.generation();
             if (newer
                     || (known != null
-                            && known.contact().equals(contact)
+                            && known.session().equals(session)
                             && known.standing().compareTo(standing) < 0)) {
                 slots.add(held.slot());
-                put(held.slot(), new Route(contact, held.generation(), held.catalog(), standing, now));
+                put(held.slot(), new Route(session, held.generation(), held.catalog(), standing, now));
             }
         }
         for (int slot : dropped) {
             slots.remove(slot);
-            end(slot, contact, Standing.RELEASED, now);
+            end(slot, session, Standing.RELEASED, now);
         }
     }
 
     /** Returns whether it left holding anything. */
-    boolean memberLeft(BoxSession contact, LocalTick now) {
-        Set<Integer> slots = Objects.requireNonNullElse(slotsOf.remove(contact), Set.of());
-        slots.forEach(slot -> end(slot, contact, Standing.ORPHANED, now));
+    boolean memberLeft(BoxSession session, LocalTick now) {
+        Set<Integer> slots = Objects.requireNonNullElse(slotsOf.remove(session), Set.of());
+        slots.forEach(slot -> end(slot, session, Standing.ORPHANED, now));
         return !slots.isEmpty();
     }
 
-    private void end(int slot, BoxSession contact, Standing standing, LocalTick now) {
+    private void end(int slot, BoxSession session, Standing standing, LocalTick now) {
         Route route = routes.get(slot);
-        if (route != null && route.contact().equals(contact) && route.hasHolder()) {
+        if (route != null && route.session().equals(session) && route.hasHolder()) {
             put(slot, route.standing(standing, now));
         }
     }

@@ -21,6 +21,14 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
+    static final Router.Upstreams NO_PROXY = new Router.Upstreams() {
+        @Override
+        public void recall(Member box) {}
+
+        @Override
+        public void abandon(Member box) {}
+    };
+
     private static final class Unanswered implements Link<ToBox> {
         @Override
         public void send(ToBox message) {}
@@ -39,7 +47,7 @@ class RouterTest {
             called.add(member);
             return new Unanswered();
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, _ -> {});
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, NO_PROXY);
 
         router.start();
         desk.bench.runUntil(router::isReady);
@@ -63,7 +71,7 @@ class RouterTest {
             boxes.add(listener);
             return new Unanswered();
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, _ -> {});
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, NO_PROXY);
         router.start();
         desk.bench.runUntil(() -> router.isReady() && !boxes.isEmpty());
         var held = new ToEdge.Held(desk.rows().getFirst().slot(), 1, 0, false);
@@ -93,7 +101,7 @@ class RouterTest {
         Links none = (_, _) -> {
             throw new AssertionError("the roster has no box");
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), none, _ -> {});
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), none, NO_PROXY);
 
         router.preload();
         desk.bench.runFor(Duration.ofSeconds(10));

@@ -121,12 +121,22 @@ public final class Trial {
                 .withWitness(random.chance(0.3));
         int hostnames =
                 random.chance(0.02) ? random.between(500, 530) : random.between(4, 4 * boxes); // Pages start at 512.
-        return FleetSpec.of(boxes, random.between(0, 3), hostnames, slots, settings, someOddities());
+        return FleetSpec.of(boxes, random.between(0, 3), hostnames, slots, withEdgeSettings(settings), someOddities());
     }
 
     private FleetSpec referenceFleet() {
         Settings settings = Settings.DEFAULT.withWitness(random.chance(0.3));
-        return FleetSpec.of(600, random.between(3, 5), 40_000, CatalogHead.DEFAULT_SLOTS, settings, someOddities());
+        return FleetSpec.of(
+                600,
+                random.between(3, 5),
+                40_000,
+                CatalogHead.DEFAULT_SLOTS,
+                withEdgeSettings(settings),
+                someOddities());
+    }
+
+    private Settings withEdgeSettings(Settings settings) {
+        return settings.withOrphanWaitMillis(random.chance(0.4) ? 15_000 : 0).withRetryReads(random.chance(0.4));
     }
 
     private Set<StoreQuirk> someOddities() {

@@ -37,6 +37,7 @@ public abstract class Checker implements History, Observer {
                         new LawfulHandover(fleet, history),
                         new CommitsKept(fleet, history),
                         new RightBox(fleet, history),
+                        new SentOnce(fleet, history),
                         new DamageStopsServing(fleet, history),
                         new DeathKnownIn45(fleet, history, missedDeadline),
                         new ReboundIn60(fleet, history, missedDeadline))

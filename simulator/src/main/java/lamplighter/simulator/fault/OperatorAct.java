@@ -19,6 +19,8 @@ public enum OperatorAct implements Fault {
     SET_LEASE,
     SET_WITNESS,
     SET_REBALANCE,
+    SET_ORPHAN_WAIT,
+    SET_RETRY_READS,
     ADD_HOSTNAMES,
     REMOVE_HOSTNAME,
     /** {@code hosts add --app APP --replace}. */
@@ -52,6 +54,12 @@ public enum OperatorAct implements Fault {
             case SET_WITNESS -> meddle(schedule, operator.set("witness", old -> old.withWitness(!old.witness())));
             case SET_REBALANCE ->
                 meddle(schedule, operator.set("rebalance", old -> old.withRebalance(!old.rebalance())));
+            case SET_ORPHAN_WAIT -> {
+                long millis = random.oneOf(List.of(0, 1, 15, 60)) * 1000L;
+                meddle(schedule, operator.set("orphan-wait=" + millis + "ms", old -> old.withOrphanWaitMillis(millis)));
+            }
+            case SET_RETRY_READS ->
+                meddle(schedule, operator.set("retry-reads", old -> old.withRetryReads(!old.retryReads())));
             case ADD_HOSTNAMES -> {
                 int first = schedule.fleet.spec().hostnames() + random.nextInt(20);
                 List<Assignment> more = IntStream.range(first, first + random.between(1, 20))

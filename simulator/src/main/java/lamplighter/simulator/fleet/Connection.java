@@ -27,6 +27,10 @@ final class Connection {
         edgeEnd.listener = listener;
         edge.onReset(() -> edgeEnd.close(boxEnd));
         edgeEnd.out.sendToKernel(() -> {
+            if (agent.machine().refusesConnectionsFrom(edge)) {
+                boxEnd.close(edgeEnd);
+                return;
+            }
             agent.onReset(() -> boxEnd.close(edgeEnd));
             if (agent.process().isAlive()) {
                 agent.process().execute(() -> agent.box().edges().check(edgeKey, this::handshake));

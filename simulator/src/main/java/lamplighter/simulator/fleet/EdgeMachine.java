@@ -1,5 +1,6 @@
 package lamplighter.simulator.fleet;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,21 +9,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.Router;
+import lamplighter.protocol.routing.Routing;
 import lamplighter.simulator.kernel.VirtualProcess;
 
 /** An edge: the shipped {@link Router}, and a model of the proxy around it. */
 public final class EdgeMachine extends Machine {
-    private final Set<SimulatedRequest> passages = new LinkedHashSet<>();
+    private final Set<SimulatedRequest> requests = new LinkedHashSet<>();
     private final Map<String, Set<SimulatedRequest>> forwarded = new HashMap<>();
     private final List<Runnable> sockets = new ArrayList<>();
     private VirtualProcess process;
     private Router router;
+    private final HeldRequests held = new HeldRequests(20_000, Duration.ofSeconds(25));
     private int runs;
 
     EdgeMachine(SimulatedFleet fleet, String name, String pool) {
@@ -39,9 +44,9 @@ public final class EdgeMachine extends Machine {
     /** A client's request. The answer may take until the edge abandons a silent box. */
     public void request(String hostname, boolean write, Consumer<Answer> client) {
         if (process.isAlive()) {
-            var passage = new SimulatedRequest(this, hostname, write, client);
-            passages.add(passage);
-            process.execute(passage::route);
+            var request = new SimulatedRequest(this, hostname, write, client);
+            requests.add(request);
+            process.execute(request::route);
         } else {
             client.accept(new Answer.Failed("the edge is down"));
         }
@@ -58,8 +63,16 @@ public final class EdgeMachine extends Machine {
         return process.isAlive() && router.isReady();
     }
 
-    Router router() {
+    public Settings settings() {
+        return router.settings();
+    }
+
+    Routing routing() {
         return router;
+    }
+
+    HeldRequests held() {
+        return held;
     }
 
     /** The requests that are with this box now. */
@@ -67,8 +80,8 @@ public final class EdgeMachine extends Machine {
         return forwarded.computeIfAbsent(member.incarnation(), _ -> new LinkedHashSet<>());
     }
 
-    void forget(SimulatedRequest passage) {
-        passages.remove(passage);
+    void forget(SimulatedRequest request) {
+        requests.remove(request);
     }
 
     void onReset(Runnable reset) {
@@ -85,7 +98,7 @@ public final class EdgeMachine extends Machine {
     private void resetSockets() {
         sockets.forEach(Runnable::run);
         sockets.clear();
-        List.copyOf(passages).forEach(passage -> passage.end(new Answer.Failed("the edge went down")));
+        List.copyOf(requests).forEach(request -> request.end(new Answer.Failed("the edge went down")));
     }
 
     private Router newRouter() {
@@ -94,14 +107,27 @@ public final class EdgeMachine extends Machine {
                         this, profile.key(), fleet.agentWithKey(member.profile().key()), listener)
                 .edgeSide();
         Context context = contextOf(process);
-        var started = new Router(context, profile, links, this::closeConnectionsTo);
+        var started = new Router(context, profile, links, new Upstreams());
         process.execute(started::start);
         process.execute(new CatalogMaintenance(context, started.catalog(), new HostChanges(context))::start);
         return started;
     }
 
-    private void closeConnectionsTo(Member member) {
-        List.copyOf(forwardedTo(member))
-                .forEach(passage -> passage.end(new Answer.Failed("the edge abandoned " + member.box())));
+    private final class Upstreams implements Router.Upstreams {
+        @Override
+        public void recall(Member box) {
+            later(box, SimulatedRequest::recall);
+        }
+
+        @Override
+        public void abandon(Member box) {
+            later(box, SimulatedRequest::disconnect);
+        }
+
+        private void later(Member box, Consumer<SimulatedRequest> action) {
+            if (!forwardedTo(box).isEmpty()) {
+                process.execute(() -> List.copyOf(forwardedTo(box)).forEach(action));
+            }
+        }
     }
 }

@@ -2,7 +2,9 @@ package lamplighter.simulator.fleet;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth;
@@ -20,6 +22,9 @@ public abstract class Machine {
     private final MachineClock clock;
     private final Uplink uplink;
     private final List<VirtualProcess> processes = new ArrayList<>();
+    private final Map<Machine, Long> pathsCutUntil = new HashMap<>();
+    private final Map<Machine, Long> refusingUntil = new HashMap<>();
+    private final Map<Machine, Long> connectionsLostAt = new HashMap<>();
     private boolean powered = true;
     private long pausedUntil;
     private long clockStoodUntil = -1;
@@ -99,6 +104,22 @@ public abstract class Machine {
         isolatedUntil = Math.max(isolatedUntil, world.now() + length.toNanos());
     }
 
+    /** As {@link #isolate}, for what this machine sends to one other. */
+    public void cutPathTo(Machine other, Duration length) {
+        pathsCutUntil.merge(other, world.now() + length.toNanos(), Math::max);
+    }
+
+    /** New connections from the other machine are reset. Those that are open live on. */
+    public void refuseConnectionsFrom(Machine other, Duration length) {
+        refusingUntil.merge(other, world.now() + length.toNanos(), Math::max);
+    }
+
+    /** The connections that are open between the two go silent for good. New ones work. */
+    public void loseConnectionsWith(Machine other) {
+        connectionsLostAt.put(other, world.now());
+        other.connectionsLostAt.put(this, world.now());
+    }
+
     public void slowLinks(Duration outward, Duration inward, Duration length) {
         outwardDelay += outward.toNanos();
         inwardDelay += inward.toNanos();
@@ -130,8 +151,17 @@ public abstract class Machine {
                 : Long.MAX_VALUE / 2;
     }
 
-    long isolatedUntil() {
-        return isolatedUntil;
+    /** When the path to the other machine next carries anything. */
+    long pathOpensAt(Machine other) {
+        return Math.max(Math.max(isolatedUntil, other.isolatedUntil), pathsCutUntil.getOrDefault(other, 0L));
+    }
+
+    boolean refusesConnectionsFrom(Machine other) {
+        return world.now() < refusingUntil.getOrDefault(other, 0L);
+    }
+
+    boolean hasLostConnectionsSince(Machine other, long openedAt) {
+        return openedAt < connectionsLostAt.getOrDefault(other, 0L);
     }
 
     long delayTo(Machine other) {

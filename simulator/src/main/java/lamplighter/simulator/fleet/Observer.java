@@ -17,6 +17,12 @@ public interface Observer {
     /** The box's gate let the request through to the app. */
     default void admitted(Agent agent, Decision.Forward route) {}
 
+    /** As above, for a request that an app has had before. */
+    default void admittedAgain(Agent agent, Decision.Forward route, Decision.Forward before, boolean write) {}
+
+    /** The client was told that no app saw a request that one did see, on that route. */
+    default void refusedThoughSeen(EdgeMachine edge, Decision.Forward route) {}
+
     /** A copy of the app has started, and found this count in its state. */
     default void woke(Agent agent, Tenure tenure, String app, long count) {}
 

@@ -29,6 +29,20 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void admittedAgain(Agent agent, Decision.Forward route, Decision.Forward before, boolean write) {
+        for (Observer observer : all) {
+            observer.admittedAgain(agent, route, before, write);
+        }
+    }
+
+    @Override
+    public void refusedThoughSeen(EdgeMachine edge, Decision.Forward route) {
+        for (Observer observer : all) {
+            observer.refusedThoughSeen(edge, route);
+        }
+    }
+
+    @Override
     public void admitted(Agent agent, Decision.Forward route) {
         for (Observer observer : all) {
             observer.admitted(agent, route);

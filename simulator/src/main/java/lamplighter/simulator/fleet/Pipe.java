@@ -4,7 +4,7 @@ import static lamplighter.simulator.kernel.Timeline.MILLISECOND;
 
 import lamplighter.simulator.kernel.VirtualProcess;
 
-/** One direction of a TCP connection between two machines: in order, never lossy, and held up by any cut. */
+/** One direction of a TCP connection between two machines: in order, and held up by any cut. */
 final class Pipe {
     private static final long WITHIN_POOL = MILLISECOND / 2;
     private static final long BETWEEN_POOLS = 15 * MILLISECOND;
@@ -12,16 +12,20 @@ final class Pipe {
     private final Machine from;
     private final Machine to;
     private final long distance;
+    private final long openedAt;
     private long lastArrival;
 
     Pipe(Machine from, Machine to) {
         this.from = from;
         this.to = to;
+        this.openedAt = from.world.now();
         this.distance = from.pool().equals(to.pool()) ? WITHIN_POOL : BETWEEN_POOLS;
     }
 
     void send(VirtualProcess receiver, Runnable delivery) {
-        receiver.deliverAt(nextArrival(), delivery);
+        if (!from.hasLostConnectionsSince(to, openedAt)) {
+            receiver.deliverAt(nextArrival(), delivery);
+        }
     }
 
     /** For what the far machine's kernel does, whatever has become of its processes. */
@@ -34,7 +38,7 @@ final class Pipe {
     }
 
     private long nextArrival() {
-        long departure = Math.max(from.world.now(), Math.max(from.isolatedUntil(), to.isolatedUntil()));
+        long departure = Math.max(from.world.now(), from.pathOpensAt(to));
         lastArrival = Math.max(lastArrival, departure + distance + from.delayTo(to));
         return lastArrival;
     }

@@ -6,114 +6,155 @@ import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
-import lamplighter.protocol.routing.Router;
+import lamplighter.protocol.routing.RoutedRequest;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
-import lamplighter.protocol.time.Spans;
 import lamplighter.simulator.kernel.VirtualProcess;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One request's way through an edge and a box's gate, as the real proxy takes it: routed, perhaps held, and routed again
- * for as long as no app can have seen it.
- */
-final class SimulatedRequest {
-    private static final Duration PATIENCE = Duration.ofSeconds(25);
-    private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
-    private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
+/** The shipped {@link RoutedRequest}, on a model of the relay and of the box's gate. */
+final class SimulatedRequest extends RoutedRequest {
     private static final Duration REPLY_PATIENCE = Duration.ofSeconds(20);
     private static final Duration REPLY_LOOK = Duration.ofMillis(50);
-    private static final int CONNECTION_TRIES = 3;
+
+    /** One sending of the request. It is over once its connection is. */
+    private final class Attempt {
+        final Decision.Forward route;
+        final Agent agent;
+        final Pipe back;
+        boolean sent;
+
+        Attempt(Decision.Forward route) {
+            this.route = route;
+            agent = edge.fleet.agentWithKey(route.owner().profile().key());
+            back = new Pipe(agent.machine(), edge);
+        }
+
+        void answer(Runnable onEdge) {
+            back.send(process, () -> {
+                if (equals(underWay)) {
+                    leaveBox();
+                    onEdge.run();
+                }
+            });
+        }
+    }
+
+    /** No trap springs at its clock: a pause between a decision and the sending is the box's to catch, like a slow path. */
+    private final class EventLoop implements Scheduler {
+        @Override
+        public LocalTick now() {
+            return process.inspect(process::now);
+        }
+
+        @Override
+        public Timer after(Duration delay, Runnable task) {
+            return process.after(delay, task);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            process.execute(task);
+        }
+    }
 
     private final EdgeMachine edge;
     private final VirtualProcess process;
-    private final Router router;
-    private final String hostname;
+    private final Scheduler scheduler = new EventLoop();
     private final boolean write;
     private final Consumer<Answer> client;
-    private final long began;
-    private Decision.@Nullable Forward underWay;
-    private Scheduler.Timer retry = Scheduler.Timer.NONE;
-    private Duration pause = FIRST_PAUSE;
-    private int failedConnections;
-    private boolean awaiting;
+    private @Nullable Attempt underWay;
+    private Decision.@Nullable Forward admittedUnder;
     private boolean over;
 
     SimulatedRequest(EdgeMachine edge, String hostname, boolean write, Consumer<Answer> client) {
+        super(hostname, edge.routing(), edge.held());
         this.edge = edge;
         this.process = edge.process();
-        this.router = edge.router();
-        this.hostname = hostname;
         this.write = write;
         this.client = client;
-        this.began = edge.world.now();
-    }
-
-    void route() {
-        if (!over && underWay == null) {
-            retry.cancel();
-            act(ask());
-        }
     }
 
     void end(Answer answer) {
         if (!over) {
             over = true;
-            retry.cancel();
+            var _ = finish();
             leaveBox();
             edge.forget(this);
+            if (answer instanceof Answer.Refused && admittedUnder != null) {
+                edge.fleet.observer().refusedThoughSeen(edge, admittedUnder);
+            }
             client.accept(answer);
         }
     }
 
-    private Decision ask() {
-        return process.inspect(() -> router.route(hostname));
-    }
-
-    private void act(Decision decision) {
-        switch (decision) {
-            case Decision.Forward route -> forward(route);
-            case Decision.Refuse(Refusal refusal) -> end(new Answer.Refused(refusal));
-            case Decision.Hold(Refusal refusal) -> {
-                hold(refusal, LONGEST_PAUSE);
-                if (!over && !awaiting) {
-                    awaiting = true;
-                    router.await(
-                            hostname,
-                            decision,
-                            () -> process.execute(() -> {
-                                awaiting = false;
-                                route();
-                            }));
-                }
-            }
+    /** The edge suspects the box. */
+    void recall() {
+        if (underWay != null && !underWay.sent) {
+            leaveBox();
+            route();
         }
     }
 
-    private void hold(Refusal refusal, Duration length) {
-        if (edge.world.now() - began >= PATIENCE.toNanos()) {
-            end(new Answer.Refused(refusal));
+    /** The connection that carries it has ended. */
+    void disconnect() {
+        if (underWay != null && underWay.sent) {
+            leaveBox();
+            drop();
         } else {
-            retry = process.after(length, this::route);
+            recall();
         }
     }
 
-    private void forward(Decision.Forward route) {
+    @Override
+    protected Scheduler scheduler() {
+        return scheduler;
+    }
+
+    @Override
+    protected boolean chargeConnection(String box, String app) {
+        return true;
+    }
+
+    @Override
+    protected void refuse(Refusal refusal) {
+        end(new Answer.Refused(refusal));
+    }
+
+    @Override
+    protected void fail() {
+        end(new Answer.Failed("the box gave no reply"));
+    }
+
+    /** The edge is taken to have an idle connection, unless the box is known to reset them all or to take no new one. */
+    @Override
+    protected void forward(Decision.Forward route) {
         edge.fleet.observer().forwarded(edge, route);
-        underWay = route;
+        var attempt = new Attempt(route);
+        underWay = attempt;
         edge.forwardedTo(route.owner()).add(this);
-        Agent agent = edge.fleet.agentWithKey(route.owner().profile().key());
-        var back = new Pipe(agent.machine(), edge);
+        Agent agent = attempt.agent;
+        boolean refused = (agent.machine().isPowered() && !agent.process().isAlive())
+                || agent.machine().refusesConnectionsFrom(edge);
+        attempt.sent = !refused;
         new Pipe(edge, agent.machine()).sendToKernel(() -> {
-            if (agent.process().isAlive()) {
-                agent.process().execute(() -> knock(agent, route, back));
+            if (refused) {
+                attempt.answer(() -> {
+                    edge.routing().dialFailed(route.owner().incarnation());
+                    undelivered();
+                });
+            } else if (agent.process().isAlive()) {
+                agent.process().execute(() -> knock(attempt));
             } else {
-                back.send(process, () -> routeAgain(route, Refusal.BOX_SILENT, ++failedConnections < CONNECTION_TRIES));
+                attempt.answer(this::drop);
             }
         });
     }
 
     /** On the box. */
-    private void knock(Agent agent, Decision.Forward route, Pipe back) {
+    private void knock(Attempt attempt) {
+        Agent agent = attempt.agent;
+        Decision.Forward route = attempt.route;
         if (!write) {
             agent.servesARead();
         }
@@ -121,15 +162,19 @@ final class SimulatedRequest {
         switch (agent.process().inspect(() -> gate.admit(route.slot(), route.generation(), route.catalog()))) {
             case Gate.Refused(Refusal refusal) -> {
                 edge.world.counters().add(refusal);
-                back.send(process, () -> routeAgain(route, refusal, true));
+                attempt.answer(() -> refusedByBox(refusal));
             }
             case Gate.Admitted(var tenure) -> {
                 edge.fleet.observer().admitted(agent, route);
+                if (admittedUnder != null) {
+                    edge.fleet.observer().admittedAgain(agent, route, admittedUnder, write);
+                }
+                admittedUnder = route;
                 agent.apps().serve(tenure, route.app(), write, success -> {
                     if (success) {
-                        reply(agent, tenure, route, back, REPLY_PATIENCE);
+                        reply(attempt, tenure, REPLY_PATIENCE);
                     } else {
-                        back.send(process, () -> end(new Answer.Failed("the app could not commit")));
+                        answer(attempt, new Answer.Failed("the app could not commit"));
                     }
                 });
             }
@@ -137,36 +182,34 @@ final class SimulatedRequest {
     }
 
     /** On the box, which holds a reply through a lapse. */
-    private void reply(Agent agent, Tenure tenure, Decision.Forward route, Pipe back, Duration patience) {
+    private void reply(Attempt attempt, Tenure tenure, Duration patience) {
+        Agent agent = attempt.agent;
         if (agent.process().inspect(() -> agent.box().gate().mayReply(tenure))) {
-            back.send(process, () -> end(new Answer.Served(route)));
+            answer(attempt, new Answer.Served(attempt.route));
         } else if (patience.isPositive()) {
-            agent.process().after(REPLY_LOOK, () -> reply(agent, tenure, route, back, patience.minus(REPLY_LOOK)));
+            agent.process().after(REPLY_LOOK, () -> reply(attempt, tenure, patience.minus(REPLY_LOOK)));
         } else {
-            back.send(process, () -> end(new Answer.Failed("the box's lease lapsed")));
+            answer(attempt, new Answer.Failed("the box's lease lapsed"));
+        }
+    }
+
+    private void answer(Attempt attempt, Answer answer) {
+        attempt.answer(() -> {
+            noteReply();
+            end(answer);
+        });
+    }
+
+    private void drop() {
+        if (!dropped(!write)) {
+            fail();
         }
     }
 
     private void leaveBox() {
         if (underWay != null) {
-            edge.forwardedTo(underWay.owner()).remove(this);
+            edge.forwardedTo(underWay.route.owner()).remove(this);
             underWay = null;
-        }
-    }
-
-    private void routeAgain(Decision.Forward tried, Refusal refusal, boolean mayRepeat) {
-        leaveBox();
-        if (over) {
-            return;
-        }
-        Decision decision = ask();
-        if (!decision.equals(tried)) {
-            act(decision);
-        } else if (mayRepeat) {
-            hold(refusal, pause);
-            pause = Spans.min(pause.multipliedBy(2), LONGEST_PAUSE);
-        } else {
-            end(new Answer.Refused(refusal));
         }
     }
 }

@@ -120,7 +120,13 @@ class SleptThroughRecoveryTest extends Incident {
         sleeper.suspend(seconds(SLEEP));
         sleeper.uplink().delayRequests("get roster", seconds(1), seconds(SLEEP + 1));
         sleeper.uplink().delayRequests("put beats/", seconds(1), seconds(SLEEP + 1));
+        // On this store a warden's write in the next instant would make the roster again, so nobody has one under way.
+        List<BoxMachine> awake =
+                allBut(sleeper).stream().filter(BoxMachine::isPowered).toList();
+        awake.forEach(BoxMachine::powerOff);
+        runFor(0.5);
         fleet.store().table().restore(disk);
+        awake.forEach(BoxMachine::start);
         recover();
         runFor(SLEEP + 10 - secondsSince(began));
     }

@@ -1,0 +1,79 @@
+package lamplighter.protocol.routing;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the requests that an edge holds, in time and in number, and keeps a reserve for the others (rule 14).
+ *
+ * <p>Each app and each box may hold only a multiple of the places that are still free. So one alone gets a fixed share,
+ * many share the rest evenly, and a newcomer finds a place. Any thread may call.
+ *
+ * <table>
+ *   <caption>The most that is held, as a share of the limit</caption>
+ *   <tr><th>waiting for<th>one app<th>one box<th>all
+ *   <tr><td>a box<td>3/8<td>1/2<td>3/4, which leaves connections for the boxes that work
+ *   <tr><td>the bucket, as every request then is<td>16/17<td>all<td>all
+ * </table>
+ */
+public final class HeldRequests {
+    /**
+     * Whose share a held request takes.
+     *
+     * @param app null if the edge does not know it yet
+     * @param box the incarnation that it waits for, or the empty string for a slot that has had none; null if the whole fleet is waiting
+     */
+    public record Account(@Nullable String app, @Nullable String box) {}
+
+    private static final int BOX_TIMES_FREE = 2;
+    private static final int APP_TIMES_FREE_IN_OUTAGE = 16;
+
+    private final int limit;
+    private final Duration timeout;
+    private final Map<String, Integer> byApp = new HashMap<>();
+    private final Map<String, Integer> byBox = new HashMap<>();
+    private int count;
+
+    public HeldRequests(int limit, Duration timeout) {
+        this.limit = limit;
+        this.timeout = timeout;
+    }
+
+    public synchronized int count() {
+        return count;
+    }
+
+    Duration timeout() {
+        return timeout;
+    }
+
+    synchronized boolean take(Account account) {
+        long free = (account.box() == null ? limit : limit - limit / 4L) - count;
+        int ofApp = account.app() == null ? 0 : byApp.getOrDefault(account.app(), 0);
+        boolean fits = account.box() == null
+                ? ofApp < APP_TIMES_FREE_IN_OUTAGE * free
+                : ofApp < free && byBox.getOrDefault(account.box(), 0) < BOX_TIMES_FREE * free;
+        if (fits) {
+            add(account, 1);
+        }
+        return fits;
+    }
+
+    synchronized void release(Account account) {
+        add(account, -1);
+    }
+
+    private void add(Account account, int change) {
+        count += change;
+        add(byApp, account.app(), change);
+        add(byBox, account.box(), change);
+    }
+
+    private static void add(Map<String, Integer> counts, @Nullable String key, int change) {
+        if (key != null) {
+            counts.merge(key, change, (before, _) -> before + change == 0 ? null : before + change);
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package lamplighter.protocol.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request's way through an edge: routed, perhaps held, and routed again for as long as no app can have seen it
+ * (rule 12). The one exception is a read under {@code retry-reads}, which goes to another owner and is never refused
+ * afterwards, since a refusal says that no app saw it.
+ *
+ * <p>A request that was here before its owner was known to be gone waits for the next. One that arrives for a known
+ * orphan waits for {@code orphan-wait} only.
+ *
+ * <p>A subclass does the I/O, and calls everything here on the one thread that the request belongs to.
+ */
+public abstract class RoutedRequest {
+    /** The pause before a route that just failed is tried again. It doubles each time. */
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
+    /** By then a box that takes no connection has handed its slots over, unless there is no better box. */
+    private static final Duration UNDELIVERED_TIMEOUT = Duration.ofSeconds(10);
+    /** A box that dropped a read, and is still not suspected after this long, is alive. The read is not sent again. */
+    private static final Duration SUSPECTED_WITHIN = Duration.ofSeconds(1);
+    /** In case it is the read that kills boxes. */
+    private static final int MOST_RESENDS = 2;
+
+    private final String hostname;
+    private final Routing routing;
+    private final HeldRequests held;
+
+    private Decision.@Nullable Forward tried;
+    private boolean knewOwner;
+    private Duration pause = FIRST_PAUSE;
+    private @Nullable LocalTick waitingSince;
+    private @Nullable Duration waited;
+    private HeldRequests.@Nullable Account place;
+    private boolean awaiting;
+    private Scheduler.Timer timer = Scheduler.Timer.NONE;
+
+    private int resends;
+    private Decision.@Nullable Forward droppedBy;
+    private LocalTick droppedAt = LocalTick.LONG_AGO;
+
+    protected RoutedRequest(String hostname, Routing routing, HeldRequests held) {
+        this.hostname = hostname;
+        this.routing = routing;
+        this.held = held;
+    }
+
+    /** The request's own thread, and its clock. */
+    protected abstract Scheduler scheduler();
+
+    /** Sends the request. What comes of it is told to one of the methods below, or ends it. */
+    protected abstract void forward(Decision.Forward route);
+
+    /** Counts the client's connection against the share of a box and an app. False if either has no more. */
+    protected abstract boolean chargeConnection(String box, String app);
+
+    /** Ends the request, and says that no app saw it. */
+    protected abstract void refuse(Refusal refusal);
+
+    /** Ends a request that an app may have seen. */
+    protected abstract void fail();
+
+    /** Starts the request, or starts it again if it was taken back before any of it was sent. */
+    public final void route() {
+        act(routing.route(hostname));
+    }
+
+    /** The reply has begun. */
+    protected final void noteReply() {
+        if (tried != null) {
+            routing.replied(tried.owner());
+        }
+    }
+
+    /** The box's gate turned the request away. */
+    protected final void refusedByBox(Refusal refusal) {
+        noteReply();
+        routeAgain(refusal, held.timeout());
+    }
+
+    /** The box took no connection, or closed one before it read the request. */
+    protected final void undelivered() {
+        routeAgain(Refusal.UNREACHABLE, Spans.min(UNDELIVERED_TIMEOUT, held.timeout()));
+    }
+
+    /**
+     * The connection ended with no reply, so an app may have seen the request.
+     *
+     * @param isRead whether it is a GET or HEAD with no body
+     * @return whether it is kept for another owner; if not, the caller fails it
+     */
+    protected final boolean dropped(boolean isRead) {
+        if (!isRead || !routing.settings().retryReads() || resends == MOST_RESENDS) {
+            return false;
+        }
+        resends++;
+        droppedBy = tried;
+        droppedAt = scheduler().now();
+        route();
+        return true;
+    }
+
+    /** Call it once the request is over, however it ended. Returns how long it was held, or null if it never was. */
+    protected final @Nullable Duration finish() {
+        stopWaiting();
+        return waited;
+    }
+
+    private void act(Decision decision) {
+        switch (decision) {
+            case Decision.Forward route -> {
+                if (droppedBy != null
+                        && route.owner().incarnation().equals(droppedBy.owner().incarnation())) {
+                    awaitSuspicion(route);
+                } else {
+                    stopWaiting();
+                    knewOwner = true;
+                    tried = route;
+                    forward(route);
+                }
+            }
+            case Decision.Hold(Refusal reason) -> {
+                knewOwner |= reason != Refusal.STARTING;
+                hold(decision, reason, held.timeout(), held.timeout());
+            }
+            case Decision.Refuse(Refusal reason) -> {
+                if (reason == Refusal.NO_OWNER || reason == Refusal.BOX_SILENT) {
+                    Duration orphanWait = Duration.ofMillis(routing.settings().orphanWaitMillis());
+                    Duration timeout = knewOwner ? Spans.max(orphanWait, held.timeout()) : orphanWait;
+                    hold(decision, reason, timeout, timeout);
+                } else {
+                    giveUp(reason);
+                }
+            }
+        }
+    }
+
+    private void awaitSuspicion(Decision.Forward route) {
+        Duration left = droppedAt.plus(SUSPECTED_WITHIN).leftAt(scheduler().now());
+        if (left.isZero()) {
+            giveUp(Refusal.BOX_SILENT);
+        } else {
+            hold(route, Refusal.BOX_SILENT, held.timeout(), left);
+        }
+    }
+
+    private void routeAgain(Refusal reason, Duration timeout) {
+        Decision decision = routing.route(hostname);
+        if (decision.equals(tried)) {
+            Duration thisPause = pause;
+            pause = Spans.min(pause.multipliedBy(2), LONGEST_PAUSE);
+            hold(decision, reason, timeout, thisPause);
+        } else {
+            act(decision);
+        }
+    }
+
+    /**
+     * Routes again when the decision changes, or after the pause.
+     *
+     * @param timeout counted from when the request first waited
+     */
+    private void hold(Decision decision, Refusal reason, Duration timeout, Duration thisPause) {
+        LocalTick now = scheduler().now();
+        Duration left =
+                (waitingSince == null ? now : waitingSince).plus(timeout).leftAt(now);
+        if (left.isZero()) {
+            giveUp(reason);
+            return;
+        }
+        if (place == null) {
+            HeldRequests.Account account = routing.account(hostname, reason);
+            boolean charged =
+                    account.box() == null || account.app() == null || chargeConnection(account.box(), account.app());
+            if (!charged || !held.take(account)) {
+                giveUp(Refusal.OVERLOADED);
+                return;
+            }
+            place = account;
+        }
+        if (waitingSince == null) {
+            waitingSince = now;
+        }
+        timer.cancel();
+        timer = scheduler().after(Spans.min(thisPause, left), this::route);
+        if (!awaiting) {
+            awaiting = true;
+            routing.await(hostname, decision, () -> scheduler().execute(this::woken));
+        }
+    }
+
+    private void woken() {
+        awaiting = false;
+        if (place != null) {
+            route();
+        }
+    }
+
+    private void giveUp(Refusal reason) {
+        stopWaiting();
+        if (droppedBy == null) {
+            refuse(reason);
+        } else {
+            fail();
+        }
+    }
+
+    private void stopWaiting() {
+        if (place != null) {
+            timer.cancel();
+            held.release(place);
+            place = null;
+            waited = scheduler().now().since(requireNonNull(waitingSince));
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package lamplighter.protocol.routing;
+
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.roster.Member;
+
+/** What a {@link RoutedRequest} needs from the {@link Router}. Any thread may call. */
+public interface Routing {
+    /** The hostname is normalised. */
+    Decision route(String hostname);
+
+    /** Runs the task once, on any thread, when the hostname's decision is no longer this one, or after about a second. */
+    void await(String hostname, Decision decision, Runnable retry);
+
+    Settings settings();
+
+    /** Whose share a request takes that waits for this reason. */
+    HeldRequests.Account account(String hostname, Refusal reason);
+
+    /** The box has answered a request, if only to refuse it. */
+    void replied(Member box);
+
+    /** A connection for requests could not be made. */
+    void dialFailed(String incarnation);
+}

@@ -1,0 +1,109 @@
+package lamplighter.protocol.routing;
+
+import java.time.Duration;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when to ping one box, and when to suspect it. A wrong suspicion only delays requests.
+ *
+ * <p>A reply to a request is as good as a ping's answer, so a busy box is never pinged, and neither is one without
+ * traffic. Silence is counted in the edge's own ticks, so a pause of the edge is not held against a box. Request threads
+ * only set flags, and read no clock.
+ */
+final class SilenceDetector {
+    static final Duration TICK = Duration.ofMillis(100);
+
+    /** A ping is given this many ticks, and twice the usual round trip. */
+    private static final int SUSPECT_AFTER = 2;
+
+    private static final int LASTING_AFTER = 5;
+    /** A box is pinged for this many ticks after its last request. */
+    private static final int TRAFFIC_REMEMBERED = 150;
+
+    private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(1);
+
+    private volatile boolean forwarded;
+    private volatile boolean replied;
+    private volatile boolean suspected;
+    private long sinceTraffic = TRAFFIC_REMEMBERED;
+    private long sinceHeard;
+    /** Negative while no answer is awaited. */
+    private long sinceAsked = -1;
+
+    private Duration lastRoundTrip = Duration.ZERO;
+    private long allowance;
+
+    /** A request is on its way to the box. Any thread may call. */
+    void forwarded() {
+        if (!forwarded) { // Reading first keeps the cache line shared between the request threads.
+            forwarded = true;
+        }
+    }
+
+    /** The box has answered a request. Any thread may call. */
+    void replied() {
+        if (!replied) {
+            replied = true;
+        }
+    }
+
+    /** Any thread may ask. */
+    boolean isSuspected() {
+        return suspected;
+    }
+
+    boolean isLasting() {
+        return sinceAsked >= LASTING_AFTER + allowance;
+    }
+
+    boolean hasTraffic() {
+        return sinceTraffic < TRAFFIC_REMEMBERED;
+    }
+
+    boolean isAwaitingAnswer() {
+        return sinceAsked >= 0;
+    }
+
+    boolean needsPing(int every) {
+        return hasTraffic() && sinceHeard >= every;
+    }
+
+    void asked() {
+        sinceAsked = Math.max(0, sinceAsked);
+    }
+
+    /** @param roundTrip null if it included a handshake */
+    void answered(@Nullable Duration roundTrip) {
+        if (roundTrip != null) {
+            // The lesser of two, so that one stall of the box does not make the edge slow to notice the next.
+            Duration usual = Spans.min(LONGEST_ROUND_TRIP, Spans.min(roundTrip, lastRoundTrip));
+            allowance = usual.multipliedBy(2).dividedBy(TICK);
+            lastRoundTrip = roundTrip;
+        }
+        heard();
+    }
+
+    void tick() {
+        sinceTraffic++;
+        sinceHeard++;
+        if (forwarded) {
+            forwarded = false;
+            sinceTraffic = 0;
+        }
+        if (replied) {
+            replied = false;
+            heard();
+        } else if (sinceAsked >= 0 && ++sinceAsked >= SUSPECT_AFTER + allowance && !suspected) {
+            suspected = true;
+        }
+    }
+
+    private void heard() {
+        sinceHeard = 0;
+        sinceAsked = -1;
+        if (suspected) {
+            suspected = false;
+        }
+    }
+}
