@@ -141,3 +141,53 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: Over 1% of requests end in a 502 or 504 at the edge.
+
+  # The app is tried on a second box, which must not restart the clock. One that recovers within a minute raises nothing.
+  - interval: 1m
+    input_series:
+      - series: lamplighter_app_failing{instance="a"}
+        values: 0x20
+      - series: lamplighter_app_failing{instance="a",app="shop"}
+        values: _x10 1 stale
+      - series: lamplighter_app_failing{instance="b",app="shop"}
+        values: _x11 1x9
+      - series: lamplighter_app_failing{instance="a",app="blog"}
+        values: _x4 1 stale
+    alert_rule_test:
+      - {alertname: LamplighterAppFailing, eval_time: 7m}
+      - alertname: LamplighterAppFailing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, app: shop}
+            exp_annotations:
+              summary: App shop hangs, does not start or finds no room. See `lamplighter apps show shop`.
+      - {alertname: LamplighterBoxFailsApps, eval_time: 20m}
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_app_hangs_total{instance="a"}
+        values: 0x5 1x40 2+1x5
+    alert_rule_test:
+      - {alertname: LamplighterAppHangs, eval_time: 20m}
+      - alertname: LamplighterAppHangs
+        eval_time: 52m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: This box keeps restarting apps that hang. Its log names them.
+
+  - interval: 1m
+    input_series:
+      - {series: 'lamplighter_app_failing{instance="a",app="1"}', values: 1x20}
+      - {series: 'lamplighter_app_failing{instance="a",app="2"}', values: 1x20}
+      - {series: 'lamplighter_app_failing{instance="a",app="3"}', values: 1x20}
+      - {series: 'lamplighter_app_failing{instance="a",app="4"}', values: 1x20}
+      - {series: 'lamplighter_app_failing{instance="a",app="5"}', values: _x10 1x10}
+    alert_rule_test:
+      - {alertname: LamplighterBoxFailsApps, eval_time: 9m}
+      - alertname: LamplighterBoxFailsApps
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations:
+              summary: Five apps or more fail on this box, so the box is the likely cause. See `lamplighter status`.

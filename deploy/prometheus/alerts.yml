@@ -71,3 +71,23 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over 1% of requests end in a 502 or 504 at the edge.
+
+      - alert: LamplighterAppFailing
+        expr: max by (app) (lamplighter_app_failing) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: App {{ $labels.app }} hangs, does not start or finds no room. See `lamplighter apps show {{ $labels.app }}`.
+
+      - alert: LamplighterAppHangs
+        expr: sum by (instance) (increase(lamplighter_app_hangs_total[30m])) > 2
+        labels: {severity: ticket}
+        annotations:
+          summary: This box keeps restarting apps that hang. Its log names them.
+
+      - alert: LamplighterBoxFailsApps
+        expr: sum by (instance) (lamplighter_app_failing) >= 5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Five apps or more fail on this box, so the box is the likely cause. See `lamplighter status`.

@@ -2,6 +2,7 @@ package lamplighter.box;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,15 @@ final class AdminRoutes {
                 "Slots that the box would serve now.",
                 () -> box.gate().tenures().size());
         meters.gauge("apps_awake", "Apps that are starting, running or stopping.", apps::appsAwake);
+        GaugeWithCallback.builder()
+                .name("lamplighter_app_failing")
+                .help("1 for each app whose requests fail here. The series with no app is always 0.")
+                .labelNames("app")
+                .callback(report -> {
+                    report.call(0, "");
+                    apps.load().stream().filter(app -> app.trouble() != null).forEach(app -> report.call(1, app.app()));
+                })
+                .register(node.metrics());
         meters.gauge("roster_epoch", "The newest roster that this node has read.", () ->
                 (double) box.roster().epoch());
         return server.metrics(node.metrics()).get("/v1/members", this::members).get("/v1/hostnames", this::hostnames);

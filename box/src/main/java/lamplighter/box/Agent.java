@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Agent implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Agent.class.getName());
 
-    /** Beyond the apps' own time, how long a drain may wait for the bucket and for heirs. */
-    private static final Duration DRAIN_ALLOWANCE = Duration.ofSeconds(45);
+    /** Beyond the apps' own time, how long a drain may take: two minutes for its turn among the boxes that are shutting down, and the writes. */
+    private static final Duration DRAIN_ALLOWANCE = Duration.ofSeconds(125);
 
     /** Edges close their idle connections when told to; this is for those that do not. */
     private static final Duration FAREWELL = Duration.ofMillis(500);
@@ -66,7 +66,7 @@ public final class Agent implements AutoCloseable {
         // The box must know its port and its apps, and they their box. None of them acts before the box has started.
         var made = new CompletableFuture<Box>();
         Supplier<Gate> gate = () -> made.join().gate();
-        apps = new HostedApps(kind.create(metrics, gate), settings.patience(), traffic, guard, metrics);
+        apps = new HostedApps(kind.create(metrics, gate), settings.timeouts(), traffic, guard, metrics);
         relay = Relay.toApps(
                 traffic.loop(), Limits.BOX, new RequestGate(gate, apps, traffic, metrics, settings.maxRequests()));
         var identity = Identity.generate();
@@ -117,11 +117,11 @@ public final class Agent implements AutoCloseable {
     /** Hands every app over and leaves the fleet. Completes with false if that did not finish in time. */
     public CompletableFuture<Boolean> drain() {
         leaving = true;
-        Duration patience = DRAIN_ALLOWANCE
-                .plus(settings.patience().drain())
-                .plus(settings.patience().stop());
+        Duration limit = DRAIN_ALLOWANCE
+                .plus(settings.timeouts().drain().multipliedBy(2))
+                .plus(settings.timeouts().stop());
         return node.<Boolean>start(done -> box.drain(() -> done.accept(true)))
-                .completeOnTimeout(false, patience.toMillis(), MILLISECONDS)
+                .completeOnTimeout(false, limit.toMillis(), MILLISECONDS)
                 .thenCompose(left ->
                         relay.drain().thenApply(_ -> left).completeOnTimeout(left, FAREWELL.toMillis(), MILLISECONDS));
     }

@@ -22,7 +22,7 @@ public record AgentSettings(
         @Nullable HostPort advertise,
         S3Config bucket,
         Clock wallClock,
-        AppTimeouts patience,
+        AppTimeouts timeouts,
         int maxRequests) {
 
     /**

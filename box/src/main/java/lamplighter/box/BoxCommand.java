@@ -11,7 +11,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.box.apps.DemoApp;
 import lamplighter.box.apps.GuardedLauncher;
-import lamplighter.box.apps.OnDemandApp;
 import lamplighter.box.apps.StateApi;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.guard.GuardLink;
@@ -84,7 +83,7 @@ public final class BoxCommand implements Callable<Integer> {
             var stateApi = new StateApi(options.apps.stateAddress, traffic.loop(), metrics);
             var launcher =
                     new GuardedLauncher(guard, runner.get(), options.apps.ports, stateApi, options.apps.maxAwake);
-            return new OnDemandApp.Host(launcher, options.apps.patience().start(), traffic, metrics);
+            return options.wakes.host(launcher, runner.get(), traffic, metrics);
         };
     }
 

@@ -69,6 +69,9 @@ final class BoxOptions {
     @Mixin
     AppOptions apps;
 
+    @Mixin
+    WakeOptions wakes;
+
     @Option(
             names = "--health-command",
             paramLabel = "PROGRAM",
@@ -110,6 +113,7 @@ final class BoxOptions {
                 throw new IllegalArgumentException("--health-interval must be more than zero");
             }
             Optional<RunnerSettings> runner = apps.runner(name, identity(), data);
+            wakes.check(runner.isPresent());
             makeDataFolder();
             return runner;
         } catch (IllegalArgumentException e) {

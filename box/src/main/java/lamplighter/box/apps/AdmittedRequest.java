@@ -1,43 +1,71 @@
 package lamplighter.box.apps;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.Upstream;
+import org.jspecify.annotations.Nullable;
 
 /** One admitted request. No part of its reply leaves unless the lease is running at that moment (rule 7). */
 public final class AdmittedRequest implements Observer {
     private static final int MOST_DIALS = 3;
+
+    /** A WebSocket's close frame waits this long for the frame before it. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(300);
+
+    /** The query, and each part of a path that has a digit: what differs between requests of one kind. */
+    private static final Pattern PARTICULARS = Pattern.compile("\\?.*|(?<=/)[^/?0-9]*+[0-9][^/?]*+");
+
+    /** Requests of one route are taken to last about as long as each other. */
+    record Route(String app, HttpMethod method, String path) {}
+
+    /** The app that has the request, or that it waits for. */
+    interface Recipient {
+        /** Its connection was refused. */
+        void unreachable(AdmittedRequest request);
+
+        /** The head of a reply is leaving, or more of one that is no stream. */
+        void answering();
+
+        void ended(AdmittedRequest request);
+    }
+
+    private enum Reply {
+        NONE,
+        PLAIN,
+        EVENTS,
+        WEBSOCKET
+    }
 
     private final Exchange exchange;
     private final Gate gate;
     private final Tenure tenure;
     private final HeldReplies held;
     private final List<Runnable> endings = new ArrayList<>(2);
-    private Runnable unreachable = () -> {};
+    private String app = "";
+    private @Nullable Route route;
+    private @Nullable Recipient recipient;
+    private boolean withApp;
+    private LocalTick since = LocalTick.LONG_AGO;
+    private @Nullable LocalTick closeBy;
     private int dials;
-    private Length length = Length.BOUNDED;
-
-    /** How long a reply may go on. */
-    enum Length {
-        /** It has not begun, or it has stated its size. */
-        BOUNDED,
-        UNSTATED,
-        /** A WebSocket or server-sent events: a stream, which its client is used to opening again. */
-        ENDLESS
-    }
+    private Reply reply = Reply.NONE;
 
     AdmittedRequest(Exchange exchange, Gate gate, Tenure tenure, HeldReplies held) {
         this.exchange = exchange;
@@ -51,8 +79,87 @@ public final class AdmittedRequest implements Observer {
         return exchange;
     }
 
-    Length length() {
-        return length;
+    void admit(String name) {
+        app = name;
+    }
+
+    String app() {
+        return app;
+    }
+
+    String host() {
+        return exchange.request().headers().get(HOST, app);
+    }
+
+    Route route() {
+        if (route == null) {
+            var head = exchange.request();
+            route = new Route(app, head.method(), PARTICULARS.matcher(head.uri()).replaceAll(""));
+        }
+        return route;
+    }
+
+    void setRecipient(Recipient newRecipient) {
+        recipient = newRecipient;
+    }
+
+    void hold(LocalTick now) {
+        since = now;
+    }
+
+    void handToApp(LocalTick now) {
+        since = now;
+        withApp = true;
+    }
+
+    /** False while it is held, or waits for its app to start. */
+    boolean isWithApp() {
+        return withApp;
+    }
+
+    /** When it was held, or handed to its app. */
+    LocalTick since() {
+        return since;
+    }
+
+    /** False while it waits for a connection. An app inside the agent needs none. */
+    boolean hasReachedApp() {
+        return dials == 0 ? withApp : exchange.hasReachedApp();
+    }
+
+    boolean hasReply() {
+        return reply != Reply.NONE;
+    }
+
+    boolean hasEnded() {
+        return !exchange.isOpen();
+    }
+
+    boolean isWebSocket() {
+        return reply == Reply.WEBSOCKET;
+    }
+
+    /** A browser opens an event stream again by itself, but only one that it asked for with GET. */
+    boolean isReopenedByClient() {
+        return reply == Reply.WEBSOCKET
+                || (reply == Reply.EVENTS && exchange.request().method().equals(HttpMethod.GET));
+    }
+
+    /** Whether there is no use in waiting for its end. */
+    boolean isLasting(LocalTick now, Duration drain) {
+        return isWebSocket() || (withApp && since.plus(drain).isBefore(now));
+    }
+
+    /** Its app is about to stop. Repeated until it has ended. A reply that its client cannot resume must not look whole. */
+    void cut(LocalTick now) {
+        if (!hasReachedApp()) {
+            turnAway(Refusal.MOVING);
+        } else if (isReopenedByClient() && closeBy == null) {
+            closeBy = now.plus(CLOSE_TIMEOUT);
+            exchange.goAway();
+        } else if (closeBy == null || closeBy.isBefore(now)) {
+            fail(GATEWAY_TIMEOUT, "it did not finish before the app had to stop");
+        }
     }
 
     void whenEnded(Runnable action) {
@@ -60,14 +167,18 @@ public final class AdmittedRequest implements Observer {
     }
 
     /** A wake takes time, so the lease is checked once more before the app sees a byte (rule 12). */
-    void forward(Upstream app, Runnable ifUnreachable) {
+    void forward(Upstream upstream) {
         if (isAllowed()) {
             dials++;
-            unreachable = ifUnreachable;
-            exchange.forward(app);
+            exchange.forward(upstream);
         } else {
-            refuse(Refusal.LEASE_LAPSED.text(), "The box's lease is not running.");
+            turnAway(Refusal.LEASE_LAPSED);
         }
+    }
+
+    /** Gives it back to its edge, which routes it again. */
+    void turnAway(Refusal why) {
+        refuse(why.text(), "The box refused the request: " + why.text() + ".");
     }
 
     /** Becomes a 502 if the app may have seen the request. */
@@ -89,16 +200,18 @@ public final class AdmittedRequest implements Observer {
 
     @Override
     public void replying(HttpResponse head) {
-        if (head.status().code() == SWITCHING_PROTOCOLS.code()
-                || head.headers().get(CONTENT_TYPE, "").startsWith("text/event-stream")) {
-            length = Length.ENDLESS;
-        } else if (!HttpUtil.isContentLengthSet(head)) {
-            length = Length.UNSTATED;
+        if (head.status().code() == SWITCHING_PROTOCOLS.code()) {
+            reply = Reply.WEBSOCKET;
+        } else {
+            reply = head.headers().get(CONTENT_TYPE, "").startsWith("text/event-stream") ? Reply.EVENTS : Reply.PLAIN;
         }
     }
 
     @Override
     public boolean replyMayLeave() {
+        if (recipient != null && !isReopenedByClient()) {
+            recipient.answering();
+        }
         boolean allowed = isAllowed();
         if (!allowed) {
             held.add(this);
@@ -108,8 +221,9 @@ public final class AdmittedRequest implements Observer {
 
     @Override
     public void unreachable(Exchange same, String why) {
-        if (dials < MOST_DIALS) {
-            unreachable.run();
+        withApp = false;
+        if (dials < MOST_DIALS && recipient != null) {
+            recipient.unreachable(this);
         } else {
             refuse(OnDemandApp.APP_FAILED, "The app does not accept connections.");
         }
@@ -118,6 +232,9 @@ public final class AdmittedRequest implements Observer {
     @Override
     public void ended() {
         held.remove(this);
+        if (recipient != null) {
+            recipient.ended(this);
+        }
         endings.forEach(Runnable::run);
     }
 }

@@ -10,7 +10,7 @@ import lamplighter.node.Meters;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.transport.http.AnswerCounter;
 
-/** What happens to a box's requests and apps. No metric has a label for the app or the hostname. */
+/** What happens to a box's requests and apps. */
 public final class AppMetrics {
     private final Counter requests;
     private final Gauge inFlight;
@@ -18,6 +18,7 @@ public final class AppMetrics {
     private final Counter wakes;
     private final Histogram wakeTime;
     private final Counter crashes;
+    private final Counter hangs;
     private final Counter moves;
     private final Counter commits;
 
@@ -29,6 +30,7 @@ public final class AppMetrics {
                 meters.counter("request_failures", "Requests that an app may have seen, unanswered.", "status"));
         wakes = meters.counter("wakes", "Apps woken.");
         crashes = meters.counter("app_failures", "Apps that crashed or never listened.");
+        hangs = meters.counter("app_hangs", "Apps that were restarted for answering nothing.");
         moves = meters.counter("moves", "Slots that left this box: handed over, or lost.", "kind");
         commits = meters.counter("commits", "Commits through the state API.", "outcome");
         inFlight = Gauge.builder()
@@ -61,6 +63,10 @@ public final class AppMetrics {
 
     void crashed() {
         crashes.inc();
+    }
+
+    void hung() {
+        hangs.inc();
     }
 
     void handedOver() {

@@ -12,9 +12,9 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.Scheduler;
 
 /**
  * {@code --demo-app}: a counter inside the agent. It shows only counts that are saved. Each POST takes the next number
@@ -22,7 +22,7 @@ import lamplighter.protocol.ownership.Tenure;
  */
 public final class DemoApp implements App {
     private final String box;
-    private final Executor traffic;
+    private final Scheduler traffic;
     private final Tenure tenure;
     private final String name;
     private final Runnable changed;
@@ -34,7 +34,7 @@ public final class DemoApp implements App {
 
     record Answer(String app, String box, long generation, long count) {}
 
-    private DemoApp(String box, Executor traffic, AppMetrics metrics, Tenure tenure, String name, Runnable changed) {
+    private DemoApp(String box, Scheduler traffic, AppMetrics metrics, Tenure tenure, String name, Runnable changed) {
         this.box = box;
         this.traffic = traffic;
         this.metrics = metrics;
@@ -43,12 +43,13 @@ public final class DemoApp implements App {
         this.changed = changed;
     }
 
-    public static App.Factory on(String box, Executor traffic, AppMetrics metrics) {
+    public static App.Factory on(String box, Scheduler traffic, AppMetrics metrics) {
         return (tenure, name, changed) -> new DemoApp(box, traffic, metrics, tenure, name, changed);
     }
 
     @Override
-    public void serve(AdmittedRequest visit) {
+    public void serve(AdmittedRequest request) {
+        request.handToApp(traffic.now());
         if (!awake) {
             awake = true;
             metrics.woke(0);
@@ -57,21 +58,21 @@ public final class DemoApp implements App {
         byte[] stored = tenure.state(name);
         Optional<State> saved = stored == null ? Optional.of(new State(0)) : Json.decode(stored, State.class);
         if (saved.isEmpty()) {
-            visit.exchange().fail(BAD_GATEWAY, "The app's state is not the demo app's.");
+            request.exchange().fail(BAD_GATEWAY, "The app's state is not the demo app's.");
             return;
         }
-        switch (visit.exchange().request().method().name()) {
-            case "GET", "HEAD" -> answer(visit, saved.get().count());
-            case "POST" -> addOne(visit, saved.get().count());
+        switch (request.exchange().request().method().name()) {
+            case "GET", "HEAD" -> answer(request, saved.get().count());
+            case "POST" -> addOne(request, saved.get().count());
             default -> {
                 var response = new DefaultFullHttpResponse(HTTP_1_1, METHOD_NOT_ALLOWED);
                 response.headers().set(ALLOW, "GET, HEAD, POST");
-                visit.exchange().respond(response);
+                request.exchange().respond(response);
             }
         }
     }
 
-    private void addOne(AdmittedRequest visit, long saved) {
+    private void addOne(AdmittedRequest request, long saved) {
         issued = Math.max(issued, saved) + 1;
         long count = issued;
         tenure.commit(
@@ -79,23 +80,18 @@ public final class DemoApp implements App {
                 Json.encode(new State(count)),
                 outcome -> traffic.execute(() -> {
                     switch (outcome) {
-                        case SAVED -> answer(visit, count);
-                        case FENCED -> visit.fail(BAD_GATEWAY, "the box no longer owns the app");
-                        case UNKNOWN -> visit.fail(GATEWAY_TIMEOUT, "its count is not known to be saved");
+                        case SAVED -> answer(request, count);
+                        case FENCED -> request.fail(BAD_GATEWAY, "the box no longer owns the app");
+                        case UNKNOWN -> request.fail(GATEWAY_TIMEOUT, "its count is not known to be saved");
                     }
                 }));
     }
 
-    private void answer(AdmittedRequest visit, long count) {
+    private void answer(AdmittedRequest request, long count) {
         byte[] body = Json.encode(new Answer(name, box, tenure.generation(), count));
         var response = new DefaultFullHttpResponse(HTTP_1_1, OK, Unpooled.wrappedBuffer(body, new byte[] {'\n'}));
         response.headers().set(CONTENT_TYPE, APPLICATION_JSON);
-        visit.exchange().respond(response);
-    }
-
-    @Override
-    public void turnAwayWaiting() {
-        // It sees every request at once.
+        request.exchange().respond(response);
     }
 
     @Override

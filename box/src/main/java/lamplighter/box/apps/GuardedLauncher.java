@@ -85,7 +85,7 @@ public final class GuardedLauncher implements Launcher {
         LocalTick now = BootClock.now();
         if (complainedAt.plus(COMPLAINT_GAP).isBefore(now)) {
             complainedAt = now;
-            LOG.log(WARNING, "refusing to wake more than " + portsByRun.size() + " apps: " + why);
+            LOG.log(WARNING, "the box is full at " + portsByRun.size() + " apps: " + why);
         }
     }
 

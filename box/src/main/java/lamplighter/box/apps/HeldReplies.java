@@ -21,13 +21,13 @@ final class HeldReplies {
         this.scheduler = scheduler;
     }
 
-    void add(AdmittedRequest visit) {
-        deadlines.putIfAbsent(visit, scheduler.now().plus(LONGEST_HOLD));
+    void add(AdmittedRequest request) {
+        deadlines.putIfAbsent(request, scheduler.now().plus(LONGEST_HOLD));
         lookLater();
     }
 
-    void remove(AdmittedRequest visit) {
-        deadlines.remove(visit);
+    void remove(AdmittedRequest request) {
+        deadlines.remove(request);
     }
 
     private void lookLater() {
@@ -40,12 +40,12 @@ final class HeldReplies {
     private void look() {
         looking = false;
         LocalTick now = scheduler.now();
-        new LinkedHashMap<>(deadlines).forEach((visit, deadline) -> {
-            if (visit.isAllowed()) {
-                deadlines.remove(visit);
-                visit.exchange().resumeReply();
-            } else if (visit.length() == AdmittedRequest.Length.ENDLESS || deadline.isBefore(now)) {
-                visit.failForLapse();
+        new LinkedHashMap<>(deadlines).forEach((request, deadline) -> {
+            if (request.isAllowed()) {
+                deadlines.remove(request);
+                request.exchange().resumeReply();
+            } else if (request.isReopenedByClient() || deadline.isBefore(now)) {
+                request.failForLapse();
             }
         });
         lookLater();

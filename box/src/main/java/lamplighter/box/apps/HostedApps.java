@@ -1,15 +1,22 @@
 package lamplighter.box.apps;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import lamplighter.box.guard.GuardLink;
+import lamplighter.protocol.catalog.AppName;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +24,14 @@ import org.jspecify.annotations.Nullable;
  * traffic thread. A tenure that nobody has asked for costs nothing here.
  */
 public final class HostedApps implements Apps {
+    private static final Duration SURVEY_GAP = Duration.ofSeconds(1);
+    private static final Duration SHORTEST_SURVEY_GAP = Duration.ofMillis(50);
+    private static final Comparator<AppLoad> TROUBLED_THEN_BUSIEST = Comparator.<AppLoad, Boolean>comparing(
+                    app -> app.trouble() == null)
+            .thenComparing(Comparator.comparingInt(AppLoad::perMinute).reversed());
+
     private final App.Factory factory;
-    private final AppTimeouts patience;
+    private final AppTimeouts timeouts;
     private final Scheduler traffic;
     private final @Nullable GuardLink guard;
     private final AppMetrics metrics;
@@ -27,16 +40,18 @@ public final class HostedApps implements Apps {
     private final Map<Integer, SlotApps> appsBySlot = new ConcurrentHashMap<>();
 
     private volatile boolean halted;
+    private volatile List<AppLoad> load = List.of();
+    private boolean surveying;
 
     /** @param guard null if the apps run inside this process */
     public HostedApps(
             App.Factory factory,
-            AppTimeouts patience,
+            AppTimeouts timeouts,
             Scheduler traffic,
             @Nullable GuardLink guard,
             AppMetrics metrics) {
         this.factory = factory;
-        this.patience = patience;
+        this.timeouts = timeouts;
         this.traffic = traffic;
         this.guard = guard;
         this.metrics = metrics;
@@ -58,7 +73,7 @@ public final class HostedApps implements Apps {
 
     SlotApps slotApps(Tenure tenure) {
         SlotApps slotApps =
-                appsBySlot.computeIfAbsent(tenure.slot(), _ -> new SlotApps(tenure, factory, patience, traffic));
+                appsBySlot.computeIfAbsent(tenure.slot(), _ -> new SlotApps(tenure, factory, timeouts, traffic));
         if (!slotApps.tenure().equals(tenure)) {
             throw new IllegalStateException("slot %d is open at generation %d, but generation %d has not stopped"
                     .formatted(
@@ -66,7 +81,64 @@ public final class HostedApps implements Apps {
                             tenure.generation(),
                             slotApps.tenure().generation()));
         }
+        if (!surveying) {
+            surveyLater();
+        }
         return slotApps;
+    }
+
+    private void surveyLater() {
+        surveying = !appsBySlot.isEmpty();
+        if (surveying) {
+            traffic.after(Spans.min(SURVEY_GAP, Spans.max(SHORTEST_SURVEY_GAP, timeouts.idle().dividedBy(4))), () -> {
+                var all = new ArrayList<AppLoad>();
+                appsBySlot.values().forEach(slotApps -> slotApps.survey(all::add));
+                load = all.stream().sorted(TROUBLED_THEN_BUSIEST).limit(AppLoad.MOST_LISTED).toList();
+                surveyLater();
+            });
+        }
+    }
+
+    /** Any thread may ask. */
+    @Override
+    public List<AppLoad> load() {
+        return load.stream().filter(app -> appsBySlot.containsKey(app.slot())).toList();
+    }
+
+    @Override
+    public boolean prepares() {
+        return factory.preparer() != null;
+    }
+
+    @Override
+    public void prepare(String app) {
+        Preparer preparer = factory.preparer();
+        if (preparer != null && AppName.isValid(app)) {
+            traffic.execute(() -> preparer.prepare(app));
+        }
+    }
+
+    @Override
+    public void awaitQuiet(Tenure tenure, boolean urgent, Consumer<Boolean> quiet) {
+        whileOpen(tenure, slotApps -> slotApps.awaitQuiet(urgent, quiet));
+    }
+
+    @Override
+    public void cancelQuiet(Tenure tenure) {
+        whileOpen(tenure, SlotApps::cancelQuiet);
+    }
+
+    @Override
+    public void restart(Tenure tenure, String app, Runnable done) {
+        whileOpen(tenure, slotApps -> slotApps.restart(app, done));
+    }
+
+    private void whileOpen(Tenure tenure, Consumer<SlotApps> action) {
+        traffic.execute(() -> {
+            if (tenure.isOpen() && !halted) {
+                action.accept(slotApps(tenure));
+            }
+        });
     }
 
     @Override
@@ -78,17 +150,19 @@ public final class HostedApps implements Apps {
 
     @Override
     public void freeze() {
-        if (guard != null) {
-            guard.setLapsed(true);
-        }
-        traffic.execute(() -> List.copyOf(appsBySlot.values()).forEach(SlotApps::closeStreams));
+        setLapsed(true);
     }
 
     @Override
     public void thaw() {
+        setLapsed(false);
+    }
+
+    private void setLapsed(boolean lapsed) {
         if (guard != null) {
-            guard.setLapsed(false);
+            guard.setLapsed(lapsed);
         }
+        traffic.execute(() -> List.copyOf(appsBySlot.values()).forEach(slotApps -> slotApps.setLapsed(lapsed)));
     }
 
     @Override

@@ -1,9 +1,13 @@
 package lamplighter.box.apps;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import io.netty.channel.ConnectTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -14,6 +18,7 @@ import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler.Timer;
+import lamplighter.protocol.time.Spans;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Upstream;
 import lamplighter.transport.net.Sockets;
@@ -23,20 +28,27 @@ import org.jspecify.annotations.Nullable;
  * An app with a port of its own, woken by its first request. It has at most one run at a time.
  *
  * <pre>
- * ASLEEP  -> WAKING   a request, once the last run's commits are settled, unless it is backing off after a failure
+ * ASLEEP  -> WAKING   a request waits, it is not pausing after a failure, and the {@link StartQueue} gives it its turn
  * WAKING  -> AWAKE    it accepts a connection; the requests that waited go in
- * AWAKE   -> WAKING   it accepted none, so it is given a moment to do so again
- * any     -> ENDING   told to stop, killed, or too slow to listen
+ * AWAKE   -> WAKING   it refused one, so it is given a moment to listen again
+ * any     -> ENDING   told to stop, killed, too slow to listen, or hung
  * any     -> ASLEEP   it is confirmed gone
  * </pre>
  */
-public final class OnDemandApp implements App, Runner.Listener {
+public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candidate, AdmittedRequest.Recipient {
+    /** As long as an edge waits for a reply by default. */
+    public static final Duration DEFAULT_HANG_TIMEOUT = Duration.ofSeconds(60);
+
     static final String APP_FAILED = "app-failed";
 
     private static final System.Logger LOG = System.getLogger("lamplighter.app");
-    private static final Duration KNOCK_GAP = Duration.ofMillis(4);
-    private static final Duration COMMIT_LOOK_GAP = Duration.ofMillis(10);
-    private static final Duration DEAF_FOR = Duration.ofSeconds(2);
+    private static final Duration RELISTEN_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A start is polled after this share of the time that it has taken so far, which bounds what polling adds. */
+    private static final int POLLS_PER_AGE = 16;
+
+    private static final Duration SHORTEST_POLL = Duration.ofMillis(4);
+    private static final Duration LONGEST_POLL = Duration.ofMillis(100);
 
     private enum State {
         ASLEEP,
@@ -45,36 +57,15 @@ public final class OnDemandApp implements App, Runner.Listener {
         ENDING
     }
 
-    private final Launcher launcher;
-    private final Duration startTimeout;
-    private final TrafficThread traffic;
-    private final AppMetrics metrics;
-    private final Tenure tenure;
-    private final String name;
-    private final Runnable changed;
-    private final Backoff backoff = new Backoff();
-    private final Set<AdmittedRequest> waiting = new LinkedHashSet<>();
-    private State state = State.ASLEEP;
-    private int run;
-    private @Nullable Upstream upstream;
-    private LocalTick startedAt = LocalTick.LONG_AGO;
-    private boolean hasListened;
-    private @Nullable String failure;
-    private Timer giveUp = Timer.NONE;
-    private Timer nextLook = Timer.NONE;
-
-    private OnDemandApp(Host host, Tenure tenure, String name, Runnable changed) {
-        launcher = host.launcher();
-        startTimeout = host.startTimeout();
-        traffic = host.traffic();
-        metrics = host.metrics();
-        this.tenure = tenure;
-        this.name = name;
-        this.changed = changed;
-    }
-
     /** What all the apps of one box share. */
-    public record Host(Launcher launcher, Duration startTimeout, TrafficThread traffic, AppMetrics metrics)
+    public record Host(
+            Launcher launcher,
+            StartQueue starts,
+            @Nullable Preparer preparer,
+            Duration startTimeout,
+            Duration hangTimeout,
+            TrafficThread traffic,
+            AppMetrics metrics)
             implements App.Factory {
         @Override
         public App create(Tenure tenure, String name, Runnable changed) {
@@ -82,138 +73,280 @@ public final class OnDemandApp implements App, Runner.Listener {
         }
     }
 
+    private final Host host;
+    private final TrafficThread traffic;
+    private final Tenure tenure;
+    private final String name;
+    private final Runnable changed;
+    private final AppHealth health;
+    private final Set<AdmittedRequest> waiting = new LinkedHashSet<>();
+    private final Set<AdmittedRequest> forwarded = new HashSet<>();
+    private final List<Runnable> whenGone = new ArrayList<>(0);
+    private State state = State.ASLEEP;
+    private int run;
+    private @Nullable Upstream upstream;
+    private @Nullable HangDetector hangs;
+    private LocalTick startedAt = LocalTick.LONG_AGO;
+    private LocalTick lastUsed = LocalTick.LONG_AGO;
+    private boolean hasListened;
+    private boolean lapsed;
+
+    /** Why the box ended the run, if that was the app's fault. */
+    private @Nullable String failure;
+
+    private Timer listenDeadline = Timer.NONE;
+
+    private OnDemandApp(Host host, Tenure tenure, String name, Runnable changed) {
+        this.host = host;
+        traffic = host.traffic();
+        this.tenure = tenure;
+        this.name = name;
+        this.changed = changed;
+        health = new AppHealth(tenure, name, traffic);
+    }
+
     @Override
-    public void serve(AdmittedRequest visit) {
-        if (state == State.AWAKE && upstream != null) {
-            visit.forward(upstream, () -> wentDeaf(visit));
-            return;
-        }
-        waiting.add(visit);
-        visit.whenEnded(() -> waiting.remove(visit));
-        if (!tenure.isOpen()) {
-            turnAwayWaiting();
-        } else if (state == State.ASLEEP) {
-            wake();
+    public void serve(AdmittedRequest request) {
+        request.setRecipient(this);
+        if (state == State.AWAKE && upstream != null && hangs != null) {
+            forwarded.add(request);
+            request.handToApp(traffic.now());
+            hangs.asked(request);
+            request.forward(upstream);
+        } else if (!tenure.isOpen()) {
+            request.turnAway(Refusal.MOVING);
+        } else if (lapsed) {
+            request.turnAway(Refusal.LEASE_LAPSED);
+        } else if (state == State.ASLEEP && health.isPausing()) {
+            request.refuse(APP_FAILED, "The app failed, and is started again soon.");
+        } else {
+            waiting.add(request);
+            if (state == State.ASLEEP) {
+                host.starts().add(this);
+            }
         }
     }
 
-    private void wake() {
-        if (backoff.isWaiting(traffic.now())) {
-            refuseWaiting(APP_FAILED, "The app failed, and is started again soon.");
-            return;
-        }
-        if (tenure.isSaving(name)) {
-            awaitLastCommits();
-            return;
-        }
-        OptionalInt launched = launcher.launch(tenure, name, this);
+    @Override
+    public int requestsWaiting() {
+        return waiting.size();
+    }
+
+    /** A commit of the last run must not land after the next has read its state. */
+    @Override
+    public boolean mayStart() {
+        Preparer preparer = host.preparer();
+        return tenure.isOpen() && !tenure.isSaving(name) && (preparer == null || !preparer.isPreparing(name));
+    }
+
+    @Override
+    public boolean failedLastTime() {
+        return health.failedLastTime();
+    }
+
+    @Override
+    public boolean launch() {
+        OptionalInt launched = host.launcher().launch(tenure, name, this);
         if (launched.isEmpty()) {
-            refuseWaiting(Answers.OVERLOADED, "The box has no room for another app.");
-            return;
+            return false;
         }
         run = launched.getAsInt();
         startedAt = traffic.now();
         hasListened = false;
-        awaitListening(startTimeout);
-        changed.run();
+        health.launched();
+        awaitListening();
+        setAwake(true);
+        return true;
     }
 
-    /** A commit of the last run must not land after the next has read its state. */
-    private void awaitLastCommits() {
-        nextLook.cancel();
-        nextLook = traffic.after(COMMIT_LOOK_GAP, () -> {
-            if (!tenure.isSaving(name)) {
-                takeWaiting().forEach(this::serve);
-            } else if (!waiting.isEmpty()) {
-                awaitLastCommits();
-            }
-        });
+    @Override
+    public void foundNoRoom() {
+        if (health.foundNoRoom()) {
+            refuseWaiting("The box has no room for another app.");
+        }
     }
 
-    private void awaitListening(Duration patience) {
+    @Override
+    public void waitedTooLong() {
+        refuseWaiting("The app's turn to start did not come in time.");
+    }
+
+    private void refuseWaiting(String detail) {
+        takeWaiting().forEach(request -> request.refuse(Answers.OVERLOADED, detail));
+    }
+
+    private void awaitListening() {
         state = State.WAKING;
-        giveUp = traffic.after(patience, () -> {
-            kill();
-            failure = "accepted no connection within " + patience.toMillis() + " ms";
-        });
+        listenDeadline.cancel();
+        // Once it has listened, the deadline is kept by the polls, which can tell a refusal from a full queue.
+        if (!hasListened && !lapsed) {
+            listenDeadline = traffic.after(host.startTimeout(), () -> failToListen(host.startTimeout()));
+        }
+    }
+
+    private void failToListen(Duration within) {
+        kill();
+        failure = "accepted no connection within " + within.toMillis() + " ms";
     }
 
     @Override
     public void started(int startedRun, String address) {
-        upstream = Upstream.app(Integer.toString(run), address, launcher.checkFor(run, address));
-        knock(upstream);
+        upstream = Upstream.app(Integer.toString(run), address, host.launcher().checkFor(run, address));
+        hangs = new HangDetector(upstream, host.hangTimeout(), traffic, this::hung);
+        poll(upstream, traffic.now());
     }
 
-    private void knock(Upstream door) {
-        if (state != State.WAKING || !door.equals(upstream)) {
+    private void poll(Upstream target, LocalTick since) {
+        if (state != State.WAKING || !target.equals(upstream)) {
             return;
         }
-        var dial = Sockets.dial(traffic.loop(), door.address());
+        var dial = Sockets.dial(traffic.loop(), target.address());
         dial.addListener(_ -> {
-            if (!dial.isSuccess()) {
-                traffic.after(KNOCK_GAP, () -> knock(door));
-                return;
+            if (dial.isSuccess()) {
+                Sockets.closeNow(dial.getNow());
             }
-            Sockets.closeNow(dial.getNow());
-            if (state == State.WAKING && door.equals(upstream)) {
+            Duration age = traffic.now().since(since);
+            if (state != State.WAKING || !target.equals(upstream)) {
+                return;
+            } else if (dial.isSuccess() || (hasListened && dial.cause() instanceof ConnectTimeoutException)) {
                 listens();
+            } else if (lapsed) {
+                traffic.after(LONGEST_POLL, () -> poll(target, traffic.now()));
+            } else if (hasListened && age.compareTo(RELISTEN_TIMEOUT) > 0) {
+                failToListen(RELISTEN_TIMEOUT);
+            } else {
+                Duration pause = Spans.min(LONGEST_POLL, Spans.max(SHORTEST_POLL, age.dividedBy(POLLS_PER_AGE)));
+                traffic.after(pause, () -> poll(target, since));
             }
         });
     }
 
     private void listens() {
         state = State.AWAKE;
-        giveUp.cancel();
-        Duration took = traffic.now().since(startedAt);
+        listenDeadline.cancel();
+        host.starts().listens(this);
+        lastUsed = traffic.now();
+        Duration took = lastUsed.since(startedAt);
         takeWaiting().forEach(this::serve);
         if (!hasListened) {
             hasListened = true;
-            metrics.woke(took.toNanos());
+            host.metrics().woke(took.toNanos());
             LOG.log(INFO, "app " + name + " woke in " + took.toMillis() + " ms, at generation " + tenure.generation());
         }
     }
 
     /** No connection was made, so the app has not seen the request, and it may wait for this run or the next. */
-    private void wentDeaf(AdmittedRequest visit) {
+    @Override
+    public void unreachable(AdmittedRequest request) {
+        forwarded.remove(request);
         if (state == State.AWAKE && upstream != null) {
-            awaitListening(DEAF_FOR);
-            knock(upstream);
+            awaitListening();
+            poll(upstream, traffic.now());
         }
-        serve(visit);
+        serve(request);
+    }
+
+    @Override
+    public void answering() {
+        health.answered();
+        if (hangs != null) {
+            hangs.clear();
+        }
+    }
+
+    @Override
+    public void ended(AdmittedRequest request) {
+        if (!forwarded.remove(request)) {
+            waiting.remove(request);
+            return;
+        }
+        lastUsed = traffic.now();
+        if (!request.hasReply()) {
+            health.leftUnanswered();
+            if (hangs != null) {
+                hangs.givenUp();
+            }
+        }
+    }
+
+    private void hung() {
+        if (state == State.AWAKE) {
+            // First, or a reply that ends with its connection would look whole.
+            forwarded.stream()
+                    .filter(AdmittedRequest::hasReachedApp)
+                    .toList()
+                    .forEach(request -> request.fail(GATEWAY_TIMEOUT, "it hung and is being restarted"));
+            kill();
+            host.metrics().hung();
+            failure = "hung: it answered nothing for " + Spans.text(host.hangTimeout());
+        }
     }
 
     @Override
     public void gone(int goneRun, Ending ending) {
-        String why = ending.why();
-        giveUp.cancel();
+        listenDeadline.cancel();
         boolean blameless =
                 ending.kind() == Ending.Kind.INTERRUPTED || (ending.kind() == Ending.Kind.CLEAN && hasListened);
-        String cause = state == State.ENDING ? failure : blameless ? null : why;
+        String cause = state == State.ENDING ? failure : blameless ? null : ending.why();
         state = State.ASLEEP;
         upstream = null;
         failure = null;
+        if (hangs != null) {
+            hangs.clear();
+            hangs = null;
+        }
         if (cause == null) {
-            backoff.reset();
-            LOG.log(INFO, "app " + name + " is asleep: " + why);
+            LOG.log(INFO, "app " + name + " is asleep: " + ending.why());
         } else {
-            Duration pause = backoff.failed(startedAt, traffic.now(), hasListened);
-            metrics.crashed();
+            Duration pause = health.failed(cause, startedAt, hasListened, !forwarded.isEmpty());
+            host.metrics().crashed();
             LOG.log(WARNING, "app " + name + " failed: " + cause + "; no new start for " + pause.toMillis() + " ms");
         }
+        host.starts().gone(this);
+        List.copyOf(whenGone).forEach(Runnable::run);
+        whenGone.clear();
+        setAwake(false);
         takeWaiting().forEach(this::serve);
+    }
+
+    private void setAwake(boolean awake) {
+        Preparer preparer = host.preparer();
+        if (preparer != null) {
+            preparer.setAwake(name, awake);
+        }
         changed.run();
     }
 
     @Override
-    public void turnAwayWaiting() {
-        refuseWaiting(Refusal.MOVING.text(), "The app is moving to another box.");
+    public void setLapsed(boolean isLapsed) {
+        lapsed = isLapsed;
+        if (hangs != null) {
+            hangs.clear();
+        }
+        if (state == State.WAKING) {
+            awaitListening();
+        }
+    }
+
+    @Override
+    public void restart(Runnable done) {
+        Runnable afresh = () -> {
+            health.forgetFailures();
+            done.run();
+        };
+        if (state == State.ASLEEP) {
+            afresh.run();
+        } else {
+            whenGone.add(afresh);
+            stop();
+        }
     }
 
     @Override
     public void stop() {
         if (state == State.WAKING || state == State.AWAKE) {
             end();
-            launcher.stop(run);
+            host.launcher().stop(run);
         }
     }
 
@@ -221,13 +354,13 @@ public final class OnDemandApp implements App, Runner.Listener {
     public void kill() {
         if (state != State.ASLEEP) {
             end();
-            launcher.kill(run);
+            host.launcher().kill(run);
         }
     }
 
     private void end() {
         state = State.ENDING;
-        giveUp.cancel();
+        listenDeadline.cancel();
     }
 
     @Override
@@ -235,8 +368,20 @@ public final class OnDemandApp implements App, Runner.Listener {
         return state != State.ASLEEP;
     }
 
-    private void refuseWaiting(String reason, String detail) {
-        takeWaiting().forEach(visit -> visit.refuse(reason, detail));
+    @Override
+    public boolean isEnding() {
+        return state == State.ENDING;
+    }
+
+    @Override
+    public LocalTick idleSince(LocalTick now) {
+        return state == State.AWAKE && forwarded.isEmpty() ? lastUsed : now;
+    }
+
+    @Override
+    public @Nullable String trouble() {
+        Duration silent = hangs == null ? null : hangs.suspectFor();
+        return silent == null ? health.trouble() : "it has answered nothing for " + silent.toSeconds() + " s";
     }
 
     private List<AdmittedRequest> takeWaiting() {

@@ -1,44 +1,58 @@
 package lamplighter.box.apps;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
-import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import lamplighter.box.apps.AdmittedRequest.Length;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The apps of one tenure, and the requests that they have in flight. An app without requests goes to sleep: after the
- * idle timeout, or at once in a handover. The tenancy is vacated only when every app is confirmed asleep (rule 9).
+ * idle timeout, or at once in a handover. The slot is vacated only when every app is confirmed asleep (rule 9).
  */
 final class SlotApps {
-    private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+    private static final Duration CUT_TICK = Duration.ofMillis(10);
 
-    /** How long a reply of unstated length may keep the slot's other apps waiting in a handover. */
-    private static final Duration NEIGHBOURS_PATIENCE = Duration.ofSeconds(2);
+    /** A request that is held for longer goes back to its edge, which has a bound of its own. */
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
+
+    /** An app that has had no request for this long is forgotten once it sleeps, and its failures with it. */
+    private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(10);
 
     private final Tenure tenure;
     private final App.Factory factory;
-    private final AppTimeouts patience;
+    private final AppTimeouts timeouts;
     private final Scheduler scheduler;
-    private final Map<String, Tenant> tenants = new HashMap<>();
+    private final Map<String, AppUsage> apps = new HashMap<>();
     private final CompletableFuture<Void> vacated = new CompletableFuture<>();
+
+    /** The handover's, and one for each restart. */
+    private final List<QuietMoment> waits = new ArrayList<>(0);
+
+    private final Set<AdmittedRequest> held = new LinkedHashSet<>();
+    private @Nullable QuietMoment handover;
+    private Timer headStart = Timer.NONE;
     private boolean leaving;
     private volatile int awake;
 
-    SlotApps(Tenure tenure, App.Factory factory, AppTimeouts patience, Scheduler scheduler) {
+    SlotApps(Tenure tenure, App.Factory factory, AppTimeouts timeouts, Scheduler scheduler) {
         this.tenure = tenure;
         this.factory = factory;
-        this.patience = patience;
+        this.timeouts = timeouts;
         this.scheduler = scheduler;
     }
 
@@ -52,112 +66,180 @@ final class SlotApps {
     }
 
     int requestsFor(String app) {
-        Tenant tenant = tenants.get(app);
-        return tenant == null ? 0 : tenant.visits.size();
+        AppUsage usage = apps.get(app);
+        return usage == null ? 0 : usage.requests.size();
     }
 
-    void serve(String app, AdmittedRequest visit) {
-        tenants.computeIfAbsent(app, name -> new Tenant(factory.create(tenure, name, this::review)))
-                .serve(visit);
+    void serve(String app, AdmittedRequest request) {
+        AppUsage usage = apps.computeIfAbsent(app, _ -> new AppUsage(factory.create(tenure, app, this::review), scheduler));
+        request.admit(app);
+        usage.add(request);
+        request.whenEnded(() -> {
+            usage.remove(request);
+            if (leaving && usage.requests.isEmpty()) {
+                usage.app.stop();
+                review();
+            }
+        });
+        if (waits.isEmpty() || !isHeld(request)) {
+            usage.app.serve(request);
+        } else {
+            request.hold(scheduler.now());
+            held.add(request);
+            request.whenEnded(() -> held.remove(request));
+        }
+    }
+
+    /** Puts idle apps to sleep, forgets those that have long been, and reports on the rest. */
+    void survey(Consumer<AppLoad> report) {
+        LocalTick now = scheduler.now();
+        Map.copyOf(apps).forEach((name, usage) -> {
+            if (usage.isIdleFor(timeouts.idle(), now)) {
+                usage.app.stop();
+            }
+            boolean noteworthy = usage.app.isAwake() || usage.app.trouble() != null;
+            if (!usage.app.isAwake() && usage.isIdleFor(FORGOTTEN_AFTER, now) && !tenure.isSaving(name)) {
+                apps.remove(name);
+            } else if (noteworthy) {
+                report.accept(usage.load(name, tenure.slot(), timeouts.drain(), now));
+            }
+        });
+    }
+
+    void awaitQuiet(boolean urgent, Consumer<Boolean> quiet) {
+        cancelQuiet();
+        Runnable begin = () -> {
+            handover = newWait(_ -> true, urgent);
+            handover.await(found -> {
+                if (!found) {
+                    cancelQuiet();
+                }
+                quiet.accept(found);
+            });
+        };
+        Preparer preparer = factory.preparer();
+        if (preparer == null) {
+            begin.run();
+        } else {
+            headStart = scheduler.after(preparer.headStart(), begin);
+        }
+    }
+
+    void cancelQuiet() {
+        headStart.cancel();
+        if (handover != null) {
+            endWait(handover);
+            handover = null;
+        }
+    }
+
+    void restart(String app, Runnable done) {
+        AppUsage usage = apps.get(app);
+        if (usage == null) {
+            done.run();
+            return;
+        }
+        QuietMoment wait = newWait(app::equals, true);
+        wait.await(_ -> cutOverdue(wait, app::equals, () -> {
+            usage.app.restart(done);
+            endWait(wait); // What was held now waits for the next run.
+        }));
     }
 
     CompletableFuture<Void> retire() {
+        leave();
         leaving = true;
-        for (Tenant tenant : tenants.values()) {
-            tenant.app.turnAwayWaiting();
-            tenant.rest();
-        }
-        hurry(scheduler.now());
+        cutOverdue(handover != null ? handover : newWait(_ -> true, true), _ -> true, () -> {});
+        apps.values().stream().filter(usage -> usage.requests.isEmpty()).forEach(usage -> usage.app.stop());
         review();
         return vacated;
     }
 
     CompletableFuture<Void> kill() {
+        leaving = false; // Or an app whose last request ends below would be asked to stop gently.
+        leave();
+        // The requests first, or a reply that ends with its connection would look whole.
+        requests(_ -> true).forEach(request -> request.fail(BAD_GATEWAY, "the box no longer owns the app"));
         leaving = true;
-        for (Tenant tenant : tenants.values()) {
-            tenant.app.kill();
-            tenant.app.turnAwayWaiting();
-        }
-        visits().forEach(visit -> visit.fail(BAD_GATEWAY, "the box no longer owns the app"));
+        apps.values().forEach(usage -> usage.app.kill());
         review();
         return vacated;
     }
 
-    void closeStreams() {
-        visits().stream().filter(visit -> visit.length() == Length.ENDLESS).forEach(AdmittedRequest::failForLapse);
+    /** Requests that no app has seen go back to their edges, which hold them for this box or the next. */
+    void setLapsed(boolean lapsed) {
+        apps.values().forEach(usage -> usage.app.setLapsed(lapsed));
+        if (lapsed) {
+            turnAwayUnseen(Refusal.LEASE_LAPSED);
+            inFlight(_ -> true).stream().filter(AdmittedRequest::isReopenedByClient).forEach(AdmittedRequest::failForLapse);
+        }
     }
 
-    /** New requests for the whole slot wait for the last one here, so each kind of reply gets only so long. */
-    private void hurry(LocalTick began) {
-        Duration waited = scheduler.now().since(began);
-        for (AdmittedRequest visit : visits()) {
-            boolean overdue = waited.compareTo(patience.drain()) >= 0
-                    || switch (visit.length()) {
-                        case BOUNDED -> false;
-                        case UNSTATED -> tenants.size() > 1 && waited.compareTo(NEIGHBOURS_PATIENCE) >= 0;
-                        case ENDLESS -> true;
-                    };
-            if (overdue) {
-                visit.fail(GATEWAY_TIMEOUT, "it did not finish before the app had to move");
+    /** The requests that these apps have been given. */
+    List<AdmittedRequest> inFlight(Predicate<String> concerns) {
+        return requests(concerns).stream().filter(AdmittedRequest::isWithApp).toList();
+    }
+
+    void reconsiderHeld() {
+        LocalTick now = scheduler.now();
+        for (AdmittedRequest request : List.copyOf(held)) {
+            AppUsage usage = apps.get(request.app());
+            if (usage != null && !isHeld(request) && held.remove(request)) {
+                usage.app.serve(request);
+            } else if (request.since().plus(LONGEST_HOLD).isBefore(now)) {
+                request.turnAway(Refusal.MOVING);
             }
         }
-        if (!visits().isEmpty()) {
-            scheduler.after(LOOK_EVERY, () -> hurry(began));
+    }
+
+    private boolean isHeld(AdmittedRequest request) {
+        return waits.stream().anyMatch(wait -> wait.holds(request));
+    }
+
+    private QuietMoment newWait(Predicate<String> concerns, boolean urgent) {
+        var wait = new QuietMoment(this, concerns, urgent, timeouts.drain(), scheduler);
+        waits.add(wait);
+        return wait;
+    }
+
+    private void endWait(QuietMoment wait) {
+        wait.cancel();
+        waits.remove(wait);
+        reconsiderHeld();
+    }
+
+    private void leave() {
+        headStart.cancel();
+        waits.forEach(QuietMoment::cancel);
+        turnAwayUnseen(Refusal.MOVING);
+    }
+
+    private void turnAwayUnseen(Refusal why) {
+        requests(_ -> true).stream().filter(request -> !request.isWithApp()).forEach(request -> request.turnAway(why));
+    }
+
+    /** Cuts what the wait does not wait for, until nothing is in flight. */
+    private void cutOverdue(QuietMoment wait, Predicate<String> concerns, Runnable then) {
+        LocalTick now = scheduler.now();
+        inFlight(concerns).stream().filter(request -> wait.mayCut(request, now)).forEach(request -> request.cut(now));
+        if (inFlight(concerns).isEmpty()) {
+            then.run();
+        } else {
+            scheduler.after(CUT_TICK, () -> cutOverdue(wait, concerns, then));
         }
     }
 
-    private List<AdmittedRequest> visits() {
-        return tenants.values().stream()
-                .flatMap(tenant -> tenant.visits.stream())
+    private List<AdmittedRequest> requests(Predicate<String> concerns) {
+        return apps.entrySet().stream()
+                .filter(app -> concerns.test(app.getKey()))
+                .flatMap(app -> app.getValue().requests.stream())
                 .toList();
     }
 
     private void review() {
-        awake = (int)
-                tenants.values().stream().filter(tenant -> tenant.app.isAwake()).count();
-        if (leaving && awake == 0 && visits().isEmpty()) {
+        awake = (int) apps.values().stream().filter(usage -> usage.app.isAwake()).count();
+        if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
             vacated.complete(null);
-        }
-    }
-
-    private final class Tenant {
-        private final App app;
-        private final Set<AdmittedRequest> visits = new HashSet<>();
-        private LocalTick lastUsed = LocalTick.LONG_AGO;
-        private Timer idleCheck = Timer.NONE;
-        private boolean checking;
-
-        Tenant(App app) {
-            this.app = app;
-        }
-
-        void serve(AdmittedRequest visit) {
-            visits.add(visit);
-            visit.whenEnded(() -> {
-                visits.remove(visit);
-                lastUsed = scheduler.now();
-                rest();
-            });
-            app.serve(visit);
-        }
-
-        /** One timer covers a whole burst of requests: when it fires early, it is set again. */
-        void rest() {
-            if (!visits.isEmpty() || (checking && !leaving)) {
-                return;
-            }
-            idleCheck.cancel();
-            Duration left = lastUsed.plus(patience.idle()).since(scheduler.now());
-            if (leaving || !left.isPositive()) {
-                app.stop();
-                review();
-            } else {
-                checking = true;
-                idleCheck = scheduler.after(left, () -> {
-                    checking = false;
-                    rest();
-                });
-            }
         }
     }
 }

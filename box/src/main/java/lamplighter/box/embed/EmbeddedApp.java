@@ -14,6 +14,13 @@ public interface EmbeddedApp extends HttpHandler {
      */
     default void close() {}
 
+    /** Warms a cache for an app that another box still owns. It may be called in vain, or not at all. */
+    @FunctionalInterface
+    interface Prepare {
+        /** Runs on a virtual thread, which is interrupted after 30 s. The app is not opened here until then. */
+        void prepare(String app) throws Exception;
+    }
+
     /** Wakes apps. */
     @FunctionalInterface
     interface Factory {

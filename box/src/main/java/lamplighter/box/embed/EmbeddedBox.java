@@ -11,7 +11,10 @@ import java.util.List;
 import lamplighter.box.Agent;
 import lamplighter.box.AgentSettings;
 import lamplighter.box.apps.AppTimeouts;
+import lamplighter.box.apps.IdleCpu;
 import lamplighter.box.apps.OnDemandApp;
+import lamplighter.box.apps.Preparer;
+import lamplighter.box.apps.StartQueue;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.node.HostPort;
 import lamplighter.node.admin.AdminServer;
@@ -85,7 +88,7 @@ public final class EmbeddedBox implements AutoCloseable {
         agent.setHealthy(healthy, why);
     }
 
-    /** Hands every app over to other boxes and leaves the fleet. It gives up after about a minute. */
+    /** Hands every app over to other boxes and leaves the fleet. It gives up after about two and a half minutes. */
     @Override
     public synchronized void close() {
         if (!closed) {
@@ -113,6 +116,7 @@ public final class EmbeddedBox implements AutoCloseable {
         private HostPort listen = new HostPort("127.0.0.1", 0);
         private @Nullable HostPort advertise;
         private @Nullable AdminServer admin;
+        private EmbeddedApp.@Nullable Prepare prepare;
         private double weight = 1;
         private Duration idleTimeout = AppTimeouts.DEFAULT.idle();
         private Duration drainTimeout = AppTimeouts.DEFAULT.drain();
@@ -171,13 +175,19 @@ public final class EmbeddedBox implements AutoCloseable {
             return this;
         }
 
+        /** Is called for each awake app that this box expects to inherit, while the app's owner is dying or draining. */
+        public Builder prepare(EmbeddedApp.Prepare step) {
+            prepare = step;
+            return this;
+        }
+
         /**
          * Opens the ports and returns. The box joins in the background, and keeps trying while the bucket is away.
          *
          * @throws IOException if a port cannot be opened
          */
         public EmbeddedBox start(EmbeddedApp.Factory apps) throws IOException {
-            var patience =
+            var timeouts =
                     new AppTimeouts(AppTimeouts.DEFAULT.start(), idleTimeout, drainTimeout, AppTimeouts.DEFAULT.stop());
             S3Config s3 = new AwsEnvironment(System.getenv()).config(bucket, endpoint, dialect);
             var settings = new AgentSettings(
@@ -188,7 +198,7 @@ public final class EmbeddedBox implements AutoCloseable {
                     advertise,
                     s3,
                     Clock.systemUTC(),
-                    patience,
+                    timeouts,
                     AgentSettings.DEFAULT_MAX_REQUESTS);
             EventLoopGroup loops = EventLoops.create("traffic", 1);
             var traffic = new TrafficThread(loops.next());
@@ -197,8 +207,11 @@ public final class EmbeddedBox implements AutoCloseable {
                     traffic,
                     null,
                     (metrics, gate) -> new OnDemandApp.Host(
-                            new InProcessLauncher(apps, gate, traffic, patience.stop()),
-                            patience.start(),
+                            new InProcessLauncher(apps, gate, traffic, timeouts.stop()),
+                            new StartQueue(StartQueue.DEFAULT_AT_ONCE, new IdleCpu(), traffic),
+                            prepare == null ? null : new Preparer(InProcessLauncher.preparing(prepare, timeouts.start(), traffic), Preparer.DEFAULT_HEAD_START, traffic),
+                            timeouts.start(),
+                            OnDemandApp.DEFAULT_HANG_TIMEOUT,
                             traffic,
                             metrics));
             var box = new EmbeddedBox(loops, agent, admin);

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.box.apps.Launcher;
+import lamplighter.box.apps.Preparer;
 import lamplighter.box.process.Ending;
 import lamplighter.box.process.Runner;
 import lamplighter.node.HostPort;
@@ -54,6 +56,23 @@ final class InProcessLauncher implements Launcher {
         this.gate = gate;
         this.traffic = traffic;
         this.stopTimeout = stopTimeout;
+    }
+
+    static Preparer.Step preparing(EmbeddedApp.Prepare step, Duration timeout, Executor traffic) {
+        return (app, ended) -> {
+            var outcome = new CompletableFuture<Optional<String>>();
+            Thread thread = Thread.ofVirtual().name("prepare " + app).start(() -> {
+                try {
+                    step.prepare(app);
+                    outcome.complete(Optional.empty());
+                } catch (Throwable e) {
+                    outcome.complete(Optional.of("threw " + e));
+                }
+            });
+            var _ = outcome.completeOnTimeout(Optional.of("did not finish in time"), timeout.toMillis(), MILLISECONDS)
+                    .whenComplete((_, _) -> thread.interrupt())
+                    .thenAcceptAsync(ended, traffic);
+        };
     }
 
     @Override

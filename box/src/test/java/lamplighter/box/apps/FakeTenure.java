@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ final class FakeTenure implements Tenure {
     volatile boolean open = true;
     volatile boolean leaseRunning = true;
     volatile boolean saving;
+    final List<String> movesAskedFor = new CopyOnWriteArrayList<>();
 
     private final Map<String, byte[]> states = new ConcurrentHashMap<>();
     private final BlockingQueue<Consumer<Commit>> commits = new LinkedBlockingQueue<>();
@@ -52,7 +54,9 @@ final class FakeTenure implements Tenure {
     }
 
     @Override
-    public void cannotStart(String app, String why) {}
+    public void cannotStart(String app, String why) {
+        movesAskedFor.add(app + ": " + why);
+    }
 
     @Override
     public void started(String app) {}

@@ -21,6 +21,7 @@ import lamplighter.protocol.operator.status.BoxReport;
 import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.roster.Roster;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
@@ -28,13 +29,17 @@ import picocli.CommandLine.Command;
         footer = "%nExample:%n  lamplighter status || lamplighter hosts list --dark")
 public final class StatusCommand extends ReportingCommand {
     private static final int DEPARTURES_SHOWN = 3;
+    private static final int FAILING_SHOWN = 10;
+
+    @Option(names = "--strict", description = "Exits 1 also while any app is failing.")
+    private boolean strict;
 
     @Override
     protected int run() {
         Status status = await(context -> Status.read(context, progress()));
         FormatUpgrade.State format = await(FormatUpgrade::inspect);
         report(json(status).put("format", format.format()), text(status, format));
-        return status.allServed() ? 0 : 1;
+        return status.allServed() && !(strict && failingApps(status) > 0) ? 0 : 1;
     }
 
     private static ObjectNode json(Status status) {
@@ -53,6 +58,9 @@ public final class StatusCommand extends ReportingCommand {
         tally(status.boxes(), BoxReport::state).forEach(json.putObject("states")::put);
         tally(beating(status), box -> profile(box).version()).forEach(json.putObject("versions")::put);
         tally(beating(status), box -> profile(box).pool()).forEach(json.putObject("pools")::put);
+        var failing = json.putArray("failing_apps");
+        status.boxes().forEach(box -> box.failingApps()
+                .forEach(app -> failing.addObject().put("app", app.app()).put("box", box.name()).put("why", app.trouble())));
         return json;
     }
 
@@ -81,6 +89,11 @@ public final class StatusCommand extends ReportingCommand {
         status.examples()
                 .forEach(dark -> summary.row(
                         "Dark", dark.row().hostname() + ": " + dark.standing().whyDark()));
+        status.boxes().stream()
+                .flatMap(box -> box.failingApps().stream()
+                        .map(app -> "app %s on %s: %s".formatted(app.app(), box.name(), app.trouble())))
+                .limit(FAILING_SHOWN)
+                .forEach(line -> summary.row("Failing", line));
         return beating(status).isEmpty() ? summary.toString() : "%s%n%n%s".formatted(summary, pools(status));
     }
 
@@ -107,7 +120,14 @@ public final class StatusCommand extends ReportingCommand {
         return table;
     }
 
+    private static int failingApps(Status status) {
+        return status.boxes().stream().mapToInt(box -> box.failingApps().size()).sum();
+    }
+
     private static String darkness(Status status) {
+        if (status.darkHostnames() == 0 && failingApps(status) > 0) {
+            return "all owned, but " + Words.count(failingApps(status), "app") + " failing";
+        }
         return status.darkHostnames() == 0
                 ? "none dark"
                 : (status.unreadSlots() > 0 ? "at least " : "") + Words.number(status.darkHostnames()) + " dark";

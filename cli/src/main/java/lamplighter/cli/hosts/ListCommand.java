@@ -39,7 +39,7 @@ final class ListCommand extends ReportingCommand {
             err().println("No box named " + box + " is running; see 'lamplighter boxes'.");
         }
         List<Listing.Entry> entries = listing.hostnames().stream()
-                .filter(entry -> dark ? entry.standing().isDark() : box == null || box.equals(boxOf(entry)))
+                .filter(entry -> dark ? entry.whyDark() != null : box == null || box.equals(boxOf(entry)))
                 .toList();
         if (wantsJson()) {
             printJson(entries);
@@ -48,7 +48,7 @@ final class ListCommand extends ReportingCommand {
             entries.forEach(entry -> table.row(
                     entry.row().hostname(),
                     entry.row().app(),
-                    entry.standing().isDark() ? "dark: " + entry.standing().whyDark() : boxOf(entry)));
+                    entry.whyDark() != null ? "dark: " + entry.whyDark() : boxOf(entry)));
             out().println(table);
         }
         return 0;
@@ -65,9 +65,9 @@ final class ListCommand extends ReportingCommand {
             json.writeStringField("app", entry.row().app());
             json.writeNumberField("slot", entry.row().slot());
             json.writeStringField("box", boxOf(entry));
-            json.writeBooleanField("dark", entry.standing().isDark());
-            if (entry.standing().isDark()) {
-                json.writeStringField("why_dark", entry.standing().whyDark());
+            json.writeBooleanField("dark", entry.whyDark() != null);
+            if (entry.whyDark() != null) {
+                json.writeStringField("why_dark", entry.whyDark());
             }
             json.writeEndObject();
         }

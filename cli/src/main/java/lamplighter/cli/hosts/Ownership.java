@@ -9,6 +9,7 @@ import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.operator.status.SlotStatus;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Member;
+import org.jspecify.annotations.Nullable;
 
 /** The part that {@code hosts show} and {@code apps show} share: who serves it or why nobody does, and its last move. */
 record Ownership(AppReport explanation) {
@@ -21,7 +22,10 @@ record Ownership(AppReport explanation) {
                 .put("address", server == null ? null : server.profile().address())
                 .put("generation", binding == null ? null : binding.generation())
                 .put("slot", explanation.rows().getFirst().slot())
-                .put("dark", standing.isDark());
+                .put("dark", standing.isDark() || trouble() != null);
+        if (trouble() != null) {
+            json.put("why_dark", trouble()).putNull("dark_since");
+        }
         if (standing.isDark()) {
             json.put("why_dark", standing.whyDark()).put("dark_since", Objects.toString(standing.since(), null));
         }
@@ -41,6 +45,9 @@ record Ownership(AppReport explanation) {
             Profile profile = server.profile();
             table.row("Box", "%s in pool %s, at %s".formatted(profile.box(), profile.pool(), profile.address()))
                     .row("Incarnation", server.incarnation());
+            if (trouble() != null) {
+                table.row("Dark", Objects.requireNonNull(trouble()));
+            }
         } else {
             table.row("Dark", standing.whyDark());
             if (standing.since() != null) {
@@ -53,5 +60,9 @@ record Ownership(AppReport explanation) {
                     .row("Last moved", Words.moment(binding.since(), explanation.now()) + ": " + binding.cause());
         }
         return table;
+    }
+
+    private @Nullable String trouble() {
+        return explanation.standing().troubleOf(explanation.rows().getFirst().app());
     }
 }

@@ -56,9 +56,10 @@ class BoxOverloadIT {
 
                 assertThat(edge.served("large.test").path("env")).isEqualTo(before.path("env"));
                 assertThat(box.log()).doesNotContain("lapsed", "OutOf");
-                assertThat(edge.request("GET", "third.test", "/").headers().firstValue("Lamplighter-Refused"))
-                        .as("one app more than --max-awake")
-                        .contains("overloaded");
+                edge.served("third.test");
+                assertThat(box.metric("lamplighter_apps_awake"))
+                        .as("one app more than --max-awake takes an idle one's place")
+                        .isLessThanOrEqualTo(2);
                 assertThat(box.log()).contains("--max-awake apps are running");
             } finally {
                 closeAll(clients);

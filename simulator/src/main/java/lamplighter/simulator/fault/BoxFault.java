@@ -42,7 +42,11 @@ public enum BoxFault implements Fault {
     LATE_REPLIES,
     CUT_EDGES,
     CUT_EVERYTHING,
-    SLOW_LINKS;
+    SLOW_LINKS,
+    /** On one box or on all, handovers must wait for a quiet moment, and rebalancing finds none. */
+    LONG_REQUESTS,
+    /** On one box or on all, apps ask to be tried elsewhere. */
+    STARTS_FAIL;
 
     private static final List<String> REQUESTS =
             List.of("put beats/", "put apps/", "put roster", "put ", "delete ", "list ", "get roster", "get ");
@@ -121,8 +125,15 @@ public enum BoxFault implements Fault {
                 box.isolate(schedule.spell(2, 60));
                 box.uplink().cut(schedule.spell(2, 60));
             }
+            case LONG_REQUESTS ->
+                oneOrAll(schedule).forEach(box -> box.agent().apps().holdLongRequests(schedule.spell(2, 60)));
+            case STARTS_FAIL -> oneOrAll(schedule).forEach(box -> box.agent().apps().failStarts(schedule.spell(2, 60)));
             case SLOW_LINKS -> schedule.slowLinks(schedule.box());
         }
+    }
+
+    private static List<BoxMachine> oneOrAll(FaultSchedule schedule) {
+        return schedule.random.nextBoolean() ? List.of(schedule.box()) : schedule.liveBoxes();
     }
 
     private static void powerOff(FaultSchedule schedule, BoxMachine box) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Lease;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Tenure;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class ModelApps implements Apps {
     private static final long IDLE_TIMEOUT = 20 * Timeline.SECOND;
 
+    /** Twice the default drain timeout. */
+    private static final long LONGEST_QUIET_WAIT = 20 * Timeline.SECOND;
+
     /** The apps that are awake under one tenure. */
     private static final class Awake {
         final Map<String, Long> lastUsed = new LinkedHashMap<>();
@@ -40,6 +44,9 @@ public final class ModelApps implements Apps {
     private @Nullable String incarnation;
     private LocalTick frozenFrom = LocalTick.LONG_AGO;
     private boolean frozen;
+    private long longRequestsUntil;
+    private long startsFailUntil;
+    private final List<String> prepared = new ArrayList<>();
     private final List<Runnable> unheard = new ArrayList<>();
     private long guardHearsFrom;
 
@@ -96,6 +103,58 @@ public final class ModelApps implements Apps {
         }
     }
 
+    /** For that long, every awake app has long requests open. */
+    public void holdLongRequests(Duration spell) {
+        longRequestsUntil = timeline.now() + spell.toNanos();
+    }
+
+    /** For that long, each request is reported as a failed start. It is still answered, so that it commits and reads. */
+    public void failStarts(Duration spell) {
+        startsFailUntil = timeline.now() + spell.toNanos();
+    }
+
+    /** The apps that were prepared here, in order. */
+    public List<String> prepared() {
+        return List.copyOf(prepared);
+    }
+
+    @Override
+    public void awaitQuiet(Tenure tenure, boolean urgent, Consumer<Boolean> quiet) {
+        if (timeline.now() >= longRequestsUntil) {
+            quiet.accept(true);
+        } else {
+            long wait = Math.min(longRequestsUntil - timeline.now(), LONGEST_QUIET_WAIT);
+            agent.process().after(Duration.ofNanos(wait), () -> quiet.accept(urgent || wait < LONGEST_QUIET_WAIT));
+        }
+    }
+
+    @Override
+    public void restart(Tenure tenure, String app, Runnable done) {
+        stopSoon(() -> {}, done); // A run is known only by its tenure, so the next is the same to every checker.
+    }
+
+    @Override
+    public boolean prepares() {
+        return areReal();
+    }
+
+    @Override
+    public void prepare(String app) {
+        prepared.add(app);
+    }
+
+    @Override
+    public List<AppLoad> load() {
+        var load = new ArrayList<AppLoad>();
+        if (areReal()) {
+            int lasting = timeline.now() < longRequestsUntil && random.nextBoolean() ? 1 : 0;
+            awake.forEach((tenure, apps) -> apps.lastUsed
+                    .keySet()
+                    .forEach(app -> load.add(new AppLoad(app, tenure.slot(), 1, apps.requests, lasting, null))));
+        }
+        return load.subList(0, Math.min(load.size(), AppLoad.MOST_LISTED));
+    }
+
     @Override
     public void retire(Tenure tenure, Runnable done) {
         Awake apps = awake.get(tenure);
@@ -139,6 +198,12 @@ public final class ModelApps implements Apps {
         if (apps.lastUsed.put(app, timeline.now()) == null) {
             machine.fleet.observer().woke(agent, tenure, app, countIn(tenure.state(app)));
             live(tenure, apps, app);
+            if (timeline.now() >= startsFailUntil) {
+                tenure.started(app);
+            }
+        }
+        if (timeline.now() < startsFailUntil) {
+            tenure.cannotStart(app, "exited with status 1");
         }
         apps.requests++;
         Consumer<Boolean> finish = success -> {

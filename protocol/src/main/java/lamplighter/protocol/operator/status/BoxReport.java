@@ -1,7 +1,9 @@
 package lamplighter.protocol.operator.status;
 
 import java.time.Duration;
+import java.util.List;
 import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Beats;
 import lamplighter.protocol.roster.Member;
@@ -24,6 +26,13 @@ public record BoxReport(
         return stored == null
                 ? new BoxReport(name, "absent", drained, null, Duration.ZERO)
                 : new BoxReport(name, state(member, stored, drained), drained, stored.beat(), stored.age());
+    }
+
+    /** The apps whose requests fail on this box. A box that has stopped has none. */
+    public List<AppLoad> failingApps() {
+        return beat == null || beat.verdict() != null
+                ? List.of()
+                : beat.load().apps().stream().filter(app -> app.trouble() != null).toList();
     }
 
     private static String state(@Nullable Member member, Beats.Stored stored, boolean drained) {

@@ -12,10 +12,16 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.hosts.Assignment;
+import org.jspecify.annotations.Nullable;
 
 /** Every live hostname with how it stands, in alphabetical order, and every box. */
 public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
-    public record Entry(Row row, SlotStatus standing) {}
+    public record Entry(Row row, SlotStatus standing) {
+        /** Why requests for it fail, for want of an owner or because its app is failing; null if they do not. */
+        public @Nullable String whyDark() {
+            return standing.isDark() ? standing.whyDark() : standing.troubleOf(row.app());
+        }
+    }
 
     public static CompletableFuture<Listing> read(Context context, Progress progress) {
         return Session.once(

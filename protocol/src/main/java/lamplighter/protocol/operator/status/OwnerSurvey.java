@@ -181,7 +181,7 @@ final class OwnerSurvey {
                         newer,
                         // One admitted since the beats were read has just beaten.
                         member -> member.admitted() > roster.epoch()
-                                ? new SlotStatus(member, "", null)
+                                ? new SlotStatus(member, "", null, List.of())
                                 : SlotStatus.ownedBy(member, beats.get(member.box()))))
                 .orElseGet(() -> SlotStatus.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
         byBinding.put(slot, standing);

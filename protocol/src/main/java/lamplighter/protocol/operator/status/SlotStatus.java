@@ -1,6 +1,8 @@
 package lamplighter.protocol.operator.status;
 
+import java.util.List;
 import java.util.function.Function;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Beats;
 import lamplighter.protocol.ownership.Binding;
@@ -17,15 +19,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param server the member that serves it, or null if it is dark
  * @param since when it went dark, if that is known
+ * @param apps what the server's beat says of its apps, in this slot or not
  */
 public record SlotStatus(
-        @Nullable Member server, String whyDark, @Nullable StoreTime since) {
+        @Nullable Member server, String whyDark, @Nullable StoreTime since, List<AppLoad> apps) {
     public boolean isDark() {
         return server == null;
     }
 
+    /** Why requests for the app fail though the slot is served, or null. */
+    public @Nullable String troubleOf(String app) {
+        return apps.stream()
+                .filter(load -> load.app().equals(app))
+                .findFirst()
+                .map(load -> load.trouble() == null ? null : "app %s is failing: %s".formatted(app, load.trouble()))
+                .orElse(null);
+    }
+
     static SlotStatus dark(String why, @Nullable StoreTime since) {
-        return new SlotStatus(null, why, since);
+        return new SlotStatus(null, why, since, List.of());
     }
 
     /** Of a slot that this member owns. A beat of a later incarnation means that it is sealed, and about to leave. */
@@ -47,7 +59,7 @@ public record SlotStatus(
                             .formatted(box, Spans.text(stored.age()), Spans.text(beat.lease())),
                     new StoreTime(stored.modified().epochMillis() + beat.leaseMillis()));
         }
-        return new SlotStatus(member, "", null);
+        return new SlotStatus(member, "", null, beat.load().apps());
     }
 
     /** @param roster read after the binding, so that it knows the owner if the owner is alive (rule 8) */

@@ -1,0 +1,87 @@
+package lamplighter.box;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.box.apps.AppMetrics;
+import lamplighter.box.apps.IdleCpu;
+import lamplighter.box.apps.Launcher;
+import lamplighter.box.apps.OnDemandApp;
+import lamplighter.box.apps.Preparer;
+import lamplighter.box.apps.StartQueue;
+import lamplighter.box.apps.TrafficThread;
+import lamplighter.box.process.Program;
+import lamplighter.box.process.RunnerSettings;
+import lamplighter.node.Durations;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say when apps are prepared, started and restarted. A bad one is an {@link IllegalArgumentException}. */
+final class WakeOptions {
+    @Option(
+            names = "--app-prepare",
+            paramLabel = "PROGRAM",
+            description = "Is run with LAMPLIGHTER_APP for an app that this box expects to inherit, to fetch its code and data.")
+    private @Nullable String prepare;
+
+    @Option(
+            names = "--prepare-lead",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "With --app-prepare: how long a planned move waits for the heir to prepare (default: 3s).")
+    private Duration prepareLead = Preparer.DEFAULT_HEAD_START;
+
+    @Option(
+            names = "--max-starts",
+            paramLabel = "N",
+            description = "The most apps that start at once while no core is idle (default: two for each core).")
+    private int maxStarts = StartQueue.DEFAULT_AT_ONCE;
+
+    @Option(
+            names = "--hang-timeout",
+            paramLabel = "D",
+            converter = Durations.Converter.class,
+            description = "An app that has requests and answers none for this long is restarted; 0s for never (default: 60s).")
+    private Duration hangTimeout = OnDemandApp.DEFAULT_HANG_TIMEOUT;
+
+    /** @param realApps false for the demo app */
+    void check(boolean realApps) {
+        if (maxStarts < 1) {
+            throw new IllegalArgumentException("--max-starts must be more than zero");
+        }
+        if (prepare != null) {
+            if (!realApps) {
+                throw new IllegalArgumentException("--app-prepare goes only with --app-command or --app-driver");
+            }
+            AppOptions.program("util-linux, which --app-prepare needs", "setpriv");
+            prepare = AppOptions.program("--app-prepare", prepare);
+        }
+    }
+
+    OnDemandApp.Host host(Launcher launcher, RunnerSettings runner, TrafficThread traffic, AppMetrics metrics)
+            throws IOException {
+        Duration startTimeout = Duration.ofMillis(runner.startTimeoutMillis());
+        String program = prepare;
+        Preparer preparer = program == null
+                ? null
+                : new Preparer(
+                        (app, ended) -> Program.run(command(program, runner, app), startTimeout, traffic, ended),
+                        prepareLead,
+                        traffic);
+        var starts = new StartQueue(maxStarts, new IdleCpu(), traffic);
+        return new OnDemandApp.Host(launcher, starts, preparer, startTimeout, hangTimeout, traffic, metrics);
+    }
+
+    /** It runs as the app's user, gets no port, generation or token, and the kernel ends it with the agent. */
+    private static ProcessBuilder command(String program, RunnerSettings runner, String app) {
+        var line = new ArrayList<>(runner.asAppUser(app));
+        line.addAll(List.of("setpriv", "--pdeathsig=KILL", "--", program));
+        var builder = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT);
+        builder.environment().clear();
+        builder.environment().putAll(runner.environment());
+        builder.environment().put("LAMPLIGHTER_APP", app);
+        return builder;
+    }
+}

@@ -1,0 +1,128 @@
+package lamplighter.box.apps;
+
+import java.time.Duration;
+import java.util.List;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges one app on this box by what its requests meet (rule 15): whether it must pause before its next start, what to
+ * report of it, and when to try it on another box. Only an answer shows that it works.
+ */
+final class AppHealth {
+    /** Runs in a row that fail with no answer before the slot is moved: fewer if the app has never answered here. */
+    private static final int FAILURES_IF_NEW = 2;
+
+    private static final int FAILURES_IF_PROVEN = 5;
+
+    /** A failure that took this long is not tried twice here. */
+    private static final Duration SLOW_FAILURE = Duration.ofSeconds(10);
+
+    /** After this long without room another box is asked for. Requests wait for it until the second span is over. */
+    private static final Duration FULL_BEFORE_MOVE = Duration.ofMillis(1500);
+
+    private static final Duration FULL_BEFORE_REFUSAL = Duration.ofSeconds(8);
+
+    /** The box counts as having stayed full if it was found so at least this often. */
+    private static final Duration STILL_FULL = Duration.ofSeconds(30);
+
+    private static final int MOST_REASON_CHARS = 160;
+    private static final String NO_ROOM = "its box is full of apps in use";
+
+    private final Tenure tenure;
+    private final String app;
+    private final Scheduler clock;
+    private final Backoff backoff = new Backoff();
+    private boolean hasEverAnswered;
+    private boolean runHasAnswered;
+    private boolean owesAnswer;
+    private int failuresInARow;
+    private @Nullable String trouble;
+    private LocalTick fullSince = LocalTick.LONG_AGO;
+    private LocalTick lastFull = LocalTick.LONG_AGO;
+    private LocalTick askedForRoom = LocalTick.LONG_AGO;
+
+    AppHealth(Tenure tenure, String app, Scheduler clock) {
+        this.tenure = tenure;
+        this.app = app;
+        this.clock = clock;
+    }
+
+    boolean isPausing() {
+        return backoff.isWaiting(clock.now());
+    }
+
+    boolean failedLastTime() {
+        return failuresInARow > 0;
+    }
+
+    @Nullable
+    String trouble() {
+        List<String> boxes = trouble == null ? List.of() : tenure.failedOn(app);
+        return boxes.isEmpty() ? trouble : trouble + "; it failed on " + String.join(" and ", boxes) + " too";
+    }
+
+    void launched() {
+        runHasAnswered = false;
+        owesAnswer = false;
+        lastFull = LocalTick.LONG_AGO;
+    }
+
+    void answered() {
+        owesAnswer = false;
+        if (!runHasAnswered) {
+            runHasAnswered = true;
+            hasEverAnswered = true;
+            failuresInARow = 0;
+            trouble = null;
+            tenure.started(app);
+        }
+    }
+
+    void leftUnanswered() {
+        owesAnswer = true;
+    }
+
+    /** Returns the pause before the next start. A run that served, and whose end cost no request, earns none. */
+    Duration failed(String cause, LocalTick startedAt, boolean hadListened, boolean hadRequests) {
+        if (runHasAnswered && !owesAnswer && !hadRequests) {
+            backoff.reset();
+            return Duration.ZERO;
+        }
+        LocalTick now = clock.now();
+        String reason = cause.substring(0, Math.min(cause.length(), MOST_REASON_CHARS));
+        Duration pause = backoff.failed(startedAt, now, hadListened);
+        if (pause.isPositive() || !runHasAnswered) {
+            trouble = (hadListened ? "it keeps failing: " : "it does not start: ") + reason;
+        }
+        if (!runHasAnswered) {
+            failuresInARow += now.since(startedAt).compareTo(SLOW_FAILURE) >= 0 ? 2 : 1;
+            if (failuresInARow >= (hasEverAnswered ? FAILURES_IF_PROVEN : FAILURES_IF_NEW)) {
+                tenure.cannotStart(app, reason);
+            }
+        }
+        return pause;
+    }
+
+    /** Returns whether its requests are to be refused. */
+    boolean foundNoRoom() {
+        LocalTick now = clock.now();
+        fullSince = lastFull.plus(STILL_FULL).isBefore(now) ? now : fullSince;
+        lastFull = now;
+        if (fullSince.plus(FULL_BEFORE_MOVE).isBefore(now)
+                && askedForRoom.plus(FULL_BEFORE_REFUSAL).isBefore(now)) {
+            askedForRoom = now;
+            trouble = NO_ROOM;
+            tenure.cannotStart(app, NO_ROOM);
+        }
+        return fullSince.plus(FULL_BEFORE_REFUSAL).isBefore(now);
+    }
+
+    void forgetFailures() {
+        backoff.reset();
+        failuresInARow = 0;
+        trouble = null;
+    }
+}

@@ -1,0 +1,54 @@
+package lamplighter.box.apps;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import lamplighter.protocol.membership.AppLoad;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+
+/** One app with its requests: those in flight, and how many it has had lately. */
+final class AppUsage {
+    private static final double NANOS_PER_MINUTE = 60e9;
+
+    final App app;
+    final Set<AdmittedRequest> requests = new HashSet<>();
+
+    private final Scheduler clock;
+    private LocalTick lastUsed;
+    private LocalTick averagedAt;
+    private int sinceAveraged;
+    private double perMinute;
+
+    AppUsage(App app, Scheduler clock) {
+        this.app = app;
+        this.clock = clock;
+        lastUsed = clock.now();
+        averagedAt = lastUsed;
+    }
+
+    void add(AdmittedRequest request) {
+        requests.add(request);
+        sinceAveraged++;
+    }
+
+    void remove(AdmittedRequest request) {
+        requests.remove(request);
+        lastUsed = clock.now();
+    }
+
+    boolean isIdleFor(Duration span, LocalTick now) {
+        return requests.isEmpty() && !now.isBefore(lastUsed.plus(span));
+    }
+
+    /** @param drain a request this old counts as lasting */
+    AppLoad load(String name, int slot, Duration drain, LocalTick now) {
+        perMinute = perMinute * Math.exp(-now.since(averagedAt).toNanos() / NANOS_PER_MINUTE) + sinceAveraged;
+        sinceAveraged = 0;
+        averagedAt = now;
+        long lasting = requests.stream()
+                .filter(request -> request.isLasting(now, drain))
+                .count();
+        return new AppLoad(name, slot, (int) Math.round(perMinute), requests.size(), (int) lasting, app.trouble());
+    }
+}

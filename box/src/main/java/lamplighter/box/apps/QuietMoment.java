@@ -1,0 +1,129 @@
+package lamplighter.box.apps;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lamplighter.box.apps.AdmittedRequest.Route;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Scheduler.Timer;
+import lamplighter.protocol.time.Spans;
+
+/**
+ * Finds a moment at which some apps can be stopped with no request cut, while they go on serving.
+ *
+ * <p>Quick requests flow for as long as any long one is in flight. Only a request like those long ones, by its
+ * {@link Route}, is held, or overlapping long polls would never leave a gap. Once no long request is left, all are held
+ * for the instant that the quick ones need. A held request has reached no app, so it can go to the next run or owner.
+ *
+ * <p>Nothing here is final, and nothing is cut: {@link #mayCut} only says what an urgent move does not wait for.
+ */
+final class QuietMoment {
+    private static final Duration TICK = Duration.ofMillis(10);
+
+    /** A request is long from this age, which is also the longest that quick requests are held at a time. */
+    private static final Duration LONG = Duration.ofMillis(500);
+
+    /** An app that begins long requests on this many routes cannot be told apart by them, and is held whole. */
+    private static final int MOST_NEW_ROUTES = 8;
+
+    /** A route whose requests end this many times sooner than the oldest has lasted is not yet in the way. */
+    private static final int MUCH_SHORTER = 4;
+
+    private final SlotApps slot;
+    private final Predicate<String> concerns;
+    private final boolean urgent;
+    private final Duration drain;
+    private final Scheduler scheduler;
+    private final LocalTick began;
+    private final Map<Route, Duration> longestOn = new HashMap<>();
+    private final Set<Route> seenToEnd = new HashSet<>();
+    private final Set<Route> endless = new HashSet<>();
+    private final Map<String, Integer> newRoutesOf = new HashMap<>();
+    private List<AdmittedRequest> longOnes = List.of();
+    private Duration oldest = Duration.ZERO;
+    private boolean holdsAll;
+    private Timer nextTick = Timer.NONE;
+
+    /** @param concerns which of the slot's apps are to stop */
+    QuietMoment(SlotApps slot, Predicate<String> concerns, boolean urgent, Duration drain, Scheduler scheduler) {
+        this.slot = slot;
+        this.concerns = concerns;
+        this.urgent = urgent;
+        this.drain = drain;
+        this.scheduler = scheduler;
+        began = scheduler.now();
+    }
+
+    /** Answers false if the move is not urgent and would cut something. After true, every new request is held. */
+    void await(Consumer<Boolean> quiet) {
+        LocalTick now = scheduler.now();
+        List<AdmittedRequest> inFlight = slot.inFlight(concerns);
+        inFlight.stream()
+                .filter(request -> request.isReopenedByClient() && request.isLasting(now, drain))
+                .forEach(request -> endless.add(request.route()));
+        List<AdmittedRequest> awaited =
+                inFlight.stream().filter(request -> !mayCut(request, now)).toList();
+        boolean wouldCut = awaited.size() < inFlight.size()
+                || inFlight.stream().anyMatch(request -> request.isLasting(now, drain));
+        if (wouldCut && !urgent) {
+            quiet.accept(false);
+        } else if (awaited.isEmpty()) {
+            holdsAll = true;
+            quiet.accept(true);
+        } else {
+            noteLongRequests(awaited, now);
+            // Until the first requests have had time to prove long, holding all might be in vain.
+            holdsAll = longOnes.isEmpty() && began.plus(LONG).isBefore(now);
+            nextTick = scheduler.after(TICK, () -> await(quiet));
+            slot.reconsiderHeld();
+        }
+    }
+
+    void cancel() {
+        nextTick.cancel();
+    }
+
+    boolean holds(AdmittedRequest request) {
+        if (!concerns.test(request.app())) {
+            return false;
+        } else if (holdsAll || newRoutesOf.getOrDefault(request.app(), 0) >= MOST_NEW_ROUTES) {
+            return true;
+        }
+        Route route = request.route();
+        Duration longest = longestOn.get(route);
+        return longest != null
+                && !endless.contains(route)
+                && !(seenToEnd.contains(route)
+                        && longest.multipliedBy(MUCH_SHORTER).compareTo(oldest) < 0);
+    }
+
+    /** Each request gets the drain timeout from when the wait or the request began, and all of them twice that. */
+    boolean mayCut(AdmittedRequest request, LocalTick now) {
+        LocalTick deadline = began.orLater(request.since()).plus(drain).orEarlier(began.plus(drain.multipliedBy(2)));
+        return request.isWebSocket()
+                || (request.isReopenedByClient() && endless.contains(request.route()))
+                || deadline.isBefore(now);
+    }
+
+    private void noteLongRequests(List<AdmittedRequest> awaited, LocalTick now) {
+        longOnes.stream().filter(AdmittedRequest::hasEnded).forEach(request -> seenToEnd.add(request.route()));
+        longOnes = awaited.stream()
+                .filter(request -> request.since().plus(LONG).isBefore(now))
+                .toList();
+        oldest = Duration.ZERO;
+        for (AdmittedRequest request : longOnes) {
+            Duration age = now.since(request.since());
+            if (!longestOn.containsKey(request.route()) && began.isBefore(request.since())) {
+                newRoutesOf.merge(request.app(), 1, Integer::sum);
+            }
+            longestOn.merge(request.route(), age, Spans::max);
+            oldest = Spans.max(oldest, age);
+        }
+    }
+}

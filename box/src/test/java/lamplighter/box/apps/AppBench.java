@@ -1,0 +1,221 @@
+package lamplighter.box.apps;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
+import lamplighter.box.process.Ending;
+import lamplighter.box.process.Runner;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.transport.http.Limits;
+import lamplighter.transport.http.Relay;
+import lamplighter.transport.net.EventLoops;
+
+/**
+ * One slot of on-demand apps, with the test as edge, protocol and guard. A run answers with its id, except on paths
+ * under {@code /poll} and {@code /events}, which it keeps open until the test finishes them.
+ */
+final class AppBench implements Launcher, AutoCloseable {
+    static final Duration LONG = Duration.ofHours(1);
+
+    final FakeTenure tenure = new FakeTenure();
+    final List<FakeRun> runs = new CopyOnWriteArrayList<>();
+
+    // Set before open().
+    int maxAwake = 100;
+    int maxStarts = 100;
+    Duration startTimeout = LONG;
+    Duration hangTimeout = LONG;
+    Duration drainTimeout = LONG;
+    Preparer.Step prepare;
+
+    volatile double idleCores;
+    volatile boolean listensAtOnce = true;
+    HostedApps apps;
+
+    private final EventLoopGroup group = EventLoops.create("traffic", 1);
+    final TrafficThread traffic = new TrafficThread(group.next());
+    private final HttpClient edge =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Map<Integer, FakeRun> alive = new ConcurrentHashMap<>();
+    private final BlockingQueue<FakeRun> launched = new LinkedBlockingQueue<>();
+    private final BlockingQueue<HttpExchange> open = new LinkedBlockingQueue<>();
+    private int port;
+
+    final class FakeRun {
+        final int id = runs.size() + 1;
+        final String app;
+        volatile boolean hung;
+        private final Runner.Listener listener;
+        private volatile HttpServer server;
+
+        FakeRun(String app, Runner.Listener listener) {
+            this.app = app;
+            this.listener = listener;
+        }
+
+        void listen() {
+            try {
+                server = HttpServer.create(loopback(), 64, "/", this::handle);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+            server.start();
+            traffic.execute(
+                    () -> listener.started(id, "127.0.0.1:" + server.getAddress().getPort()));
+        }
+
+        /** Returns once the box has been told. */
+        void end(Ending ending) {
+            if (server != null) {
+                server.stop(0);
+            }
+            CompletableFuture.runAsync(
+                            () -> {
+                                if (alive.remove(id) != null) {
+                                    listener.gone(id, ending);
+                                }
+                            },
+                            traffic)
+                    .join();
+        }
+
+        boolean isAlive() {
+            return alive.containsKey(id);
+        }
+
+        private void handle(HttpExchange exchange) throws IOException {
+            String path = exchange.getRequestURI().getPath();
+            if (path.startsWith("/events")) {
+                exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("data: first\n\n".getBytes(UTF_8));
+                exchange.getResponseBody().flush();
+            }
+            if (hung || path.startsWith("/poll") || path.startsWith("/events")) {
+                open.add(exchange);
+            } else {
+                finish(exchange, "run " + id);
+            }
+        }
+    }
+
+    AppBench open() throws IOException {
+        var metrics = new AppMetrics(new PrometheusRegistry());
+        var host = new OnDemandApp.Host(
+                this,
+                new StartQueue(maxStarts, () -> idleCores, traffic),
+                prepare == null ? null : new Preparer(prepare, Duration.ZERO, traffic),
+                startTimeout,
+                hangTimeout,
+                traffic,
+                metrics);
+        apps = new HostedApps(host, new AppTimeouts(LONG, LONG, drainTimeout, LONG), traffic, null, metrics);
+        port = Relay.toApps(group, Limits.BOX, new RequestGate(tenure::gate, apps, traffic, metrics, 1000))
+                .listen(loopback())
+                .getPort();
+        return this;
+    }
+
+    CompletableFuture<HttpResponse<String>> send(String method, String app, String path) {
+        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .header("Lamplighter-Route", "1 5 1 " + app)
+                .method(method, BodyPublishers.noBody());
+        return edge.sendAsync(request.build(), BodyHandlers.ofString());
+    }
+
+    CompletableFuture<HttpResponse<String>> get(String app) {
+        return send("GET", app, "/");
+    }
+
+    FakeRun nextRun() throws InterruptedException {
+        return launched.poll(30, SECONDS);
+    }
+
+    /** The next request that an app has kept open. */
+    HttpExchange nextOpen() throws InterruptedException {
+        return open.poll(30, SECONDS);
+    }
+
+    static void finish(HttpExchange exchange, String text) throws IOException {
+        try (exchange) {
+            if (exchange.getResponseCode() < 0) {
+                exchange.sendResponseHeaders(200, text.length());
+            }
+            exchange.getResponseBody().write(text.getBytes(UTF_8));
+        }
+    }
+
+    static String refusal(CompletableFuture<HttpResponse<String>> reply) {
+        return reply.join().headers().firstValue("Lamplighter-Refused").orElse(null);
+    }
+
+    static void assertStillWaiting(CompletableFuture<?> result, Duration span) {
+        assertThatThrownBy(() -> result.get(span.toMillis(), MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    }
+
+    @Override
+    public OptionalInt launch(Tenure of, String app, Runner.Listener listener) {
+        if (alive.size() >= maxAwake) {
+            return OptionalInt.empty();
+        }
+        var run = new FakeRun(app, listener);
+        runs.add(run);
+        alive.put(run.id, run);
+        if (listensAtOnce) {
+            run.listen();
+        }
+        launched.add(run);
+        return OptionalInt.of(run.id);
+    }
+
+    @Override
+    public void stop(int run) {
+        FakeRun stopping = runs.get(run - 1);
+        Thread.startVirtualThread(() -> stopping.end(Ending.other("stopped")));
+    }
+
+    @Override
+    public void kill(int run) {
+        stop(run);
+    }
+
+    @Override
+    public void close() {
+        edge.shutdownNow();
+        listensAtOnce = false;
+        runs.forEach(run -> run.end(Ending.other("stopped")));
+        var _ = group.shutdownGracefully(0, 1, SECONDS);
+    }
+
+    private static InetSocketAddress loopback() {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    }
+}

@@ -1,0 +1,89 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import org.junit.jupiter.api.Test;
+
+/** Moves that an owner delays, declines or asks for. */
+class PlannedMoveTest extends Incident {
+    @Test
+    void aDrainingBoxServesUntilAQuietMomentWhileItsHeirPrepares() {
+        open(3, 1);
+        BoxMachine leaving = owner();
+        visitFor(5);
+        leaving.agent().apps().holdLongRequests(FOR_GOOD);
+
+        fleet.operator().drain(leaving.name());
+        for (int second = 0; second < 60 && (owner() == leaving || owner() == null); second++) {
+            visitFor(1);
+        }
+
+        assertThat(owner()).isNotNull().isNotEqualTo(leaving);
+        assertThat(owner().agent().apps().prepared())
+                .containsOnly(history.catalog().row(SHOP).app());
+    }
+
+    @Test
+    void rebalancingLeavesBusySlotsAndTheRosterAgrees() {
+        open(1, 1, 4, Settings.DEFAULT);
+        BoxMachine busy = owner();
+        busy.agent().apps().holdLongRequests(FOR_GOOD);
+        keepAllAwake(5);
+
+        fleet.addBox(busy.pool(), 1);
+        keepAllAwake(120);
+
+        assertThat(count(Event.REBALANCING)).isPositive();
+        assertThat(count(Event.RELEASED)).isZero();
+        runUntil(() -> heir() == busy);
+
+        runUntil(() -> count(Event.RELEASED) == 2); // The apps have fallen asleep.
+    }
+
+    @Test
+    void anAppThatDoesNotStartOnOneBoxMovesOnce() {
+        open(4, 1);
+        BoxMachine broken = owner();
+        broken.agent().apps().failStarts(FOR_GOOD);
+
+        visitFor(60);
+
+        assertThat(owner()).isNotEqualTo(broken);
+        assertThat(count(Event.RELEASED)).isEqualTo(1);
+        assertThat(shop().cause()).contains("does not start");
+    }
+
+    @Test
+    void anAppThatStartsNowhereMovesItsSlotTwiceAndNoMore() {
+        open(6, 1);
+        fleet.boxes().forEach(box -> box.agent().apps().failStarts(FOR_GOOD));
+
+        visitFor(600);
+
+        assertThat(count(Event.RELEASED)).isEqualTo(2);
+        assertThat(shop().failedOn().values())
+                .singleElement()
+                .satisfies(boxes -> assertThat(boxes).hasSize(2).doesNotHaveDuplicates().doesNotContain(owner().name()));
+    }
+
+    private void visitFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            assertThat(get()).isNotInstanceOfAny(Answer.Refused.class, Answer.Failed.class);
+            runFor(1);
+        }
+    }
+
+    private void keepAllAwake(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            for (int hostname = 0; hostname < 4; hostname++) {
+                edge().request(SimulatedFleet.hostname(hostname), false, _ -> {});
+            }
+            runFor(1);
+        }
+    }
+}
