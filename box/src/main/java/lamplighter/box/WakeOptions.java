@@ -23,7 +23,8 @@ final class WakeOptions {
     @Option(
             names = "--app-prepare",
             paramLabel = "PROGRAM",
-            description = "Is run with LAMPLIGHTER_APP for an app that this box expects to inherit, to fetch its code and data.")
+            description =
+                    "Is run with LAMPLIGHTER_APP for an app that this box expects to inherit, to fetch its code and data.")
     private @Nullable String prepare;
 
     @Option(
@@ -43,7 +44,8 @@ final class WakeOptions {
             names = "--hang-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
-            description = "An app that has requests and answers none for this long is restarted; 0s for never (default: 60s).")
+            description =
+                    "An app that has requests and answers none for this long is restarted; 0s for never (default: 60s).")
     private Duration hangTimeout = OnDemandApp.DEFAULT_HANG_TIMEOUT;
 
     /** @param realApps false for the demo app */

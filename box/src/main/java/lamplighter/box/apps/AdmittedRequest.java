@@ -94,7 +94,8 @@ public final class AdmittedRequest implements Observer {
     Route route() {
         if (route == null) {
             var head = exchange.request();
-            route = new Route(app, head.method(), PARTICULARS.matcher(head.uri()).replaceAll(""));
+            route = new Route(
+                    app, head.method(), PARTICULARS.matcher(head.uri()).replaceAll(""));
         }
         return route;
     }

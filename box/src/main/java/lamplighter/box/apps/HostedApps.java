@@ -90,12 +90,19 @@ public final class HostedApps implements Apps {
     private void surveyLater() {
         surveying = !appsBySlot.isEmpty();
         if (surveying) {
-            traffic.after(Spans.min(SURVEY_GAP, Spans.max(SHORTEST_SURVEY_GAP, timeouts.idle().dividedBy(4))), () -> {
-                var all = new ArrayList<AppLoad>();
-                appsBySlot.values().forEach(slotApps -> slotApps.survey(all::add));
-                load = all.stream().sorted(TROUBLED_THEN_BUSIEST).limit(AppLoad.MOST_LISTED).toList();
-                surveyLater();
-            });
+            traffic.after(
+                    Spans.min(
+                            SURVEY_GAP,
+                            Spans.max(SHORTEST_SURVEY_GAP, timeouts.idle().dividedBy(4))),
+                    () -> {
+                        var all = new ArrayList<AppLoad>();
+                        appsBySlot.values().forEach(slotApps -> slotApps.survey(all::add));
+                        load = all.stream()
+                                .sorted(TROUBLED_THEN_BUSIEST)
+                                .limit(AppLoad.MOST_LISTED)
+                                .toList();
+                        surveyLater();
+                    });
         }
     }
 

@@ -71,7 +71,8 @@ final class SlotApps {
     }
 
     void serve(String app, AdmittedRequest request) {
-        AppUsage usage = apps.computeIfAbsent(app, _ -> new AppUsage(factory.create(tenure, app, this::review), scheduler));
+        AppUsage usage =
+                apps.computeIfAbsent(app, _ -> new AppUsage(factory.create(tenure, app, this::review), scheduler));
         request.admit(app);
         usage.add(request);
         request.whenEnded(() -> {
@@ -171,7 +172,9 @@ final class SlotApps {
         apps.values().forEach(usage -> usage.app.setLapsed(lapsed));
         if (lapsed) {
             turnAwayUnseen(Refusal.LEASE_LAPSED);
-            inFlight(_ -> true).stream().filter(AdmittedRequest::isReopenedByClient).forEach(AdmittedRequest::failForLapse);
+            inFlight(_ -> true).stream()
+                    .filter(AdmittedRequest::isReopenedByClient)
+                    .forEach(AdmittedRequest::failForLapse);
         }
     }
 
@@ -237,7 +240,8 @@ final class SlotApps {
     }
 
     private void review() {
-        awake = (int) apps.values().stream().filter(usage -> usage.app.isAwake()).count();
+        awake = (int)
+                apps.values().stream().filter(usage -> usage.app.isAwake()).count();
         if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
             vacated.complete(null);
         }

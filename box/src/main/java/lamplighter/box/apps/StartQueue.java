@@ -109,8 +109,7 @@ public final class StartQueue {
         // The sort is stable, so among equals the first to come goes first.
         List<Candidate> ready = queued.keySet().stream()
                 .filter(Candidate::mayStart)
-                .sorted(Comparator.comparing(Candidate::failedLastTime)
-                        .thenComparingInt(app -> -app.requestsWaiting()))
+                .sorted(Comparator.comparing(Candidate::failedLastTime).thenComparingInt(app -> -app.requestsWaiting()))
                 .toList();
         if (fullUntil.isBefore(now)) {
             launch(ready.subList(0, Math.min(ready.size(), places(ready.size(), now))), now);

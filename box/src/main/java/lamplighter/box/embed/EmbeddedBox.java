@@ -209,7 +209,12 @@ public final class EmbeddedBox implements AutoCloseable {
                     (metrics, gate) -> new OnDemandApp.Host(
                             new InProcessLauncher(apps, gate, traffic, timeouts.stop()),
                             new StartQueue(StartQueue.DEFAULT_AT_ONCE, new IdleCpu(), traffic),
-                            prepare == null ? null : new Preparer(InProcessLauncher.preparing(prepare, timeouts.start(), traffic), Preparer.DEFAULT_HEAD_START, traffic),
+                            prepare == null
+                                    ? null
+                                    : new Preparer(
+                                            InProcessLauncher.preparing(prepare, timeouts.start(), traffic),
+                                            Preparer.DEFAULT_HEAD_START,
+                                            traffic),
                             timeouts.start(),
                             OnDemandApp.DEFAULT_HANG_TIMEOUT,
                             traffic,

@@ -88,8 +88,8 @@ final class AppBench implements Launcher, AutoCloseable {
             }
             server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
             server.start();
-            traffic.execute(
-                    () -> listener.started(id, "127.0.0.1:" + server.getAddress().getPort()));
+            traffic.execute(() ->
+                    listener.started(id, "127.0.0.1:" + server.getAddress().getPort()));
         }
 
         /** Returns once the box has been told. */

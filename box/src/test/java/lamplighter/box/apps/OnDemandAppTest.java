@@ -117,7 +117,10 @@ class OnDemandAppTest {
 
         assertThat(bench.get("fourth").get().statusCode()).isEqualTo(200);
 
-        assertThat(bench.runs).filteredOn(run -> !run.isAlive()).map(run -> run.app).containsExactly("older");
+        assertThat(bench.runs)
+                .filteredOn(run -> !run.isAlive())
+                .map(run -> run.app)
+                .containsExactly("older");
         finish(polling, "news");
         assertThat(poll.get().body()).isEqualTo("news");
     }

@@ -81,7 +81,10 @@ class RequestGateTest {
             @Override
             public void kill(int run) {}
         };
-        open(new OnDemandApp.Host(launcher, new StartQueue(1, () -> 0, traffic), null, LONG, LONG, traffic, metrics), LONG, LONG);
+        open(
+                new OnDemandApp.Host(launcher, new StartQueue(1, () -> 0, traffic), null, LONG, LONG, traffic, metrics),
+                LONG,
+                LONG);
         tenure.saving = true;
 
         var _ = send("GET", "shop");

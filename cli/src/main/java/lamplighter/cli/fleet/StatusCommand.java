@@ -59,8 +59,12 @@ public final class StatusCommand extends ReportingCommand {
         tally(beating(status), box -> profile(box).version()).forEach(json.putObject("versions")::put);
         tally(beating(status), box -> profile(box).pool()).forEach(json.putObject("pools")::put);
         var failing = json.putArray("failing_apps");
-        status.boxes().forEach(box -> box.failingApps()
-                .forEach(app -> failing.addObject().put("app", app.app()).put("box", box.name()).put("why", app.trouble())));
+        status.boxes()
+                .forEach(box -> box.failingApps()
+                        .forEach(app -> failing.addObject()
+                                .put("app", app.app())
+                                .put("box", box.name())
+                                .put("why", app.trouble())));
         return json;
     }
 

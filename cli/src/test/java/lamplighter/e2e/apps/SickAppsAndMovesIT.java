@@ -38,20 +38,28 @@ class SickAppsAndMovesIT {
             cluster.ok("hosts", "add", "shop.test");
             Daemon box = cluster.box("a", flags);
             Daemon edge = cluster.edge("e");
-            edge.awaitReply("shop.test", reply -> reply.headers().allValues("Lamplighter-Refused").contains("app-failed"));
+            edge.awaitReply(
+                    "shop.test",
+                    reply -> reply.headers().allValues("Lamplighter-Refused").contains("app-failed"));
 
             await().atMost(PATIENCE)
                     .untilAsserted(() -> assertThat(cluster.ok("status"))
                             .contains("app shop.test on a: it does not start: exited with status 9"));
             assertThat(cluster.run("status", "--strict").exit()).isEqualTo(1);
-            assertThat(cluster.json("hosts", "show", "shop.test").path("why_dark").asText()).contains("app shop.test", "status 9");
+            assertThat(cluster.json("hosts", "show", "shop.test")
+                            .path("why_dark")
+                            .asText())
+                    .contains("app shop.test", "status 9");
             assertThat(cluster.ok("hosts", "list", "--dark")).contains("shop.test");
             assertThat(box.metric("lamplighter_app_failing{app=\"shop.test\"}")).isEqualTo(1);
 
             cluster.box("b", flags);
 
-            assertThat(edge.served("shop.test").at("/env/LAMPLIGHTER_BOX").asText()).isEqualTo("b");
-            assertThat(cluster.ok("apps", "show", "shop.test")).contains("does not start there").doesNotContain("Dark");
+            assertThat(edge.served("shop.test").at("/env/LAMPLIGHTER_BOX").asText())
+                    .isEqualTo("b");
+            assertThat(cluster.ok("apps", "show", "shop.test"))
+                    .contains("does not start there")
+                    .doesNotContain("Dark");
         }
     }
 
@@ -60,7 +68,8 @@ class SickAppsAndMovesIT {
         var probe = new Probe(dir);
         Path prepared = Files.createFile(dir.resolve("prepared"));
         Files.setPosixFilePermissions(prepared, PosixFilePermissions.fromString("rw-rw-rw-"));
-        Path prepare = script("prepare", "echo \"$LAMPLIGHTER_APP $LAMPLIGHTER_BOX $LAMPLIGHTER_STATE_TOKEN.\" >>" + prepared);
+        Path prepare =
+                script("prepare", "echo \"$LAMPLIGHTER_APP $LAMPLIGHTER_BOX $LAMPLIGHTER_STATE_TOKEN.\" >>" + prepared);
         String[] flags = probe.boxFlags("--app-prepare=" + prepare, "--drain-timeout=1m");
         try (var cluster = Cluster.start(dir, "--slots=1")) {
             cluster.ok("hosts", "add", "chat.test", "report.test", "asleep.test");
@@ -73,7 +82,8 @@ class SickAppsAndMovesIT {
                 cluster.awaitSettled(2);
                 await().pollDelay(Duration.ofSeconds(3)).until(() -> true); // A beat names the apps.
                 var report = CompletableFuture.supplyAsync(() -> edge.request("GET", "report.test", "/slow/6000"));
-                await().atMost(PATIENCE).until(() -> !probe.moments("report.test", "slow").isEmpty());
+                await().atMost(PATIENCE)
+                        .until(() -> !probe.moments("report.test", "slow").isEmpty());
 
                 assertThat(first.terminate()).isZero();
 
@@ -82,7 +92,8 @@ class SickAppsAndMovesIT {
                         .as("a close frame with code 1012")
                         .matches("(?s)\u0088.\u0003\u00f4");
             }
-            assertThat(edge.served("chat.test").at("/env/LAMPLIGHTER_BOX").asText()).isEqualTo("b");
+            assertThat(edge.served("chat.test").at("/env/LAMPLIGHTER_BOX").asText())
+                    .isEqualTo("b");
             assertThat(Files.readAllLines(prepared)).containsExactlyInAnyOrder("chat.test b .", "report.test b .");
         }
     }

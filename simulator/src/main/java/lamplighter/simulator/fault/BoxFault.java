@@ -127,7 +127,8 @@ public enum BoxFault implements Fault {
             }
             case LONG_REQUESTS ->
                 oneOrAll(schedule).forEach(box -> box.agent().apps().holdLongRequests(schedule.spell(2, 60)));
-            case STARTS_FAIL -> oneOrAll(schedule).forEach(box -> box.agent().apps().failStarts(schedule.spell(2, 60)));
+            case STARTS_FAIL ->
+                oneOrAll(schedule).forEach(box -> box.agent().apps().failStarts(schedule.spell(2, 60)));
             case SLOW_LINKS -> schedule.slowLinks(schedule.box());
         }
     }

@@ -68,7 +68,8 @@ class PlannedMoveTest extends Incident {
         assertThat(count(Event.RELEASED)).isEqualTo(2);
         assertThat(shop().failedOn().values())
                 .singleElement()
-                .satisfies(boxes -> assertThat(boxes).hasSize(2).doesNotHaveDuplicates().doesNotContain(owner().name()));
+                .satisfies(boxes ->
+                        assertThat(boxes).hasSize(2).doesNotHaveDuplicates().doesNotContain(owner().name()));
     }
 
     private void visitFor(int seconds) {

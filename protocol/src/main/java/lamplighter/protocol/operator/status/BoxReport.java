@@ -32,7 +32,9 @@ public record BoxReport(
     public List<AppLoad> failingApps() {
         return beat == null || beat.verdict() != null
                 ? List.of()
-                : beat.load().apps().stream().filter(app -> app.trouble() != null).toList();
+                : beat.load().apps().stream()
+                        .filter(app -> app.trouble() != null)
+                        .toList();
     }
 
     private static String state(@Nullable Member member, Beats.Stored stored, boolean drained) {
