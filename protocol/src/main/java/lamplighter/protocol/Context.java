@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import lamplighter.protocol.bucket.Bucket;
 import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.bucket.Turns;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
@@ -16,9 +17,15 @@ public record Context(
         RandomGenerator random,
         Events events,
         BucketHealth bucketHealth,
-        Decoder decoder) {
+        Decoder decoder,
+        Turns turns) {
     public Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events) {
-        this(scheduler, bucket, random, events, new BucketHealth(), Json::decode);
+        this(scheduler, bucket, random, events, new BucketHealth(), Json::decode, Turns.RESERVED);
+    }
+
+    /** The same, with calls that wait for these turns. */
+    public Context taking(Turns others) {
+        return new Context(scheduler, bucket, random, events, bucketHealth, decoder, others);
     }
 
     public LocalTick now() {

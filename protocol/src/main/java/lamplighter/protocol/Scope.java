@@ -9,7 +9,8 @@ public final class Scope {
 
     public Scope(Context outer) {
         var scoped = new WhileOpen(outer);
-        context = new Context(scoped, scoped, outer.random(), outer.events(), outer.bucketHealth(), outer.decoder());
+        context = new Context(
+                scoped, scoped, outer.random(), outer.events(), outer.bucketHealth(), outer.decoder(), outer.turns());
     }
 
     public Context context() {

@@ -1,12 +1,20 @@
 package lamplighter.protocol.bucket;
 
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /** How the bucket has treated this node lately. It sets the pace of resends and the length of leases, never safety. */
 public final class BucketHealth {
+    /** A bucket may answer one kind and not the other. */
+    public enum Access {
+        READ,
+        WRITE
+    }
+
     private static final double WEIGHT_OF_NEWEST = 0.25;
     private static final Duration LEAST_RESEND = Duration.ofMillis(500);
     private static final Duration LONGEST_SAMPLE = Duration.ofMillis(2500);
@@ -20,8 +28,10 @@ public final class BucketHealth {
     private static final double LASTING_WEIGHT = 0.06;
     private static final double CHOKED = 0.55;
     private static final Duration SLOW = Duration.ofMillis(300);
-    /** Calls and their copies that get neither an answer nor a throttle for this long have met an outage. */
-    private static final Duration OUTAGE = Duration.ofSeconds(3);
+    private static final Duration OUTAGE = Duration.ofSeconds(2);
+
+    /** Up to this share of the latest calls, refusals are no brown-out. It takes two in a row to pass it. */
+    private static final double STRAY_REFUSALS = 0.4;
 
     private double latencyNanos = 50e6;
     private double throttledShare;
@@ -32,41 +42,66 @@ public final class BucketHealth {
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
     private LocalTick returnedAt = LocalTick.LONG_AGO;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
-    private @Nullable LocalTick waitingSince;
+    private double failingShare;
+    private final Map<Access, LocalTick> waitingSince = new EnumMap<>(Access.class);
+    private final Borrowing borrowing = new Borrowing();
     private @Nullable Failure lastFailure;
 
-    public void asked(LocalTick now) {
-        if (waitingSince == null) {
-            waitingSince = now;
-        }
+    /** @param again whether an earlier copy of the call failed or stalled */
+    public void asked(Access access, boolean again, LocalTick now) {
+        waitingSince.putIfAbsent(access, now);
+        failingShare += WEIGHT_OF_NEWEST * ((again ? 1 : 0) - failingShare);
     }
 
-    public void answered(Duration latency, LocalTick now) {
-        heard(now);
+    public void answered(Access access, LocalTick sent, LocalTick now) {
+        heard(access, now);
         answeredAt = now;
         lastingThrottledShare -= LASTING_WEIGHT * lastingThrottledShare;
-        latencyNanos += WEIGHT_OF_NEWEST * (Spans.min(latency, LONGEST_SAMPLE).toNanos() - latencyNanos);
+        latencyNanos +=
+                WEIGHT_OF_NEWEST * (Spans.min(now.since(sent), LONGEST_SAMPLE).toNanos() - latencyNanos);
         throttledShare -= WEIGHT_OF_NEWEST * throttledShare;
         lastFailure = null;
     }
 
-    public void failed(Failure failure, LocalTick now) {
+    public void failed(Access access, Failure failure, LocalTick sent, LocalTick now) {
         lastFailure = failure;
-        if (failure.kind() == Failure.Kind.THROTTLED) {
-            heard(now);
+        if (failure.kind() != Failure.Kind.THROTTLED) {
+            return;
+        }
+        heard(access, now);
+        if (!borrowing.yieldTo(sent, now)) {
             lastingThrottledShare += LASTING_WEIGHT * (1 - lastingThrottledShare);
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
-            if (throttledShare > 0.3) { // One stray refusal is no brown-out.
+            if (throttledShare > STRAY_REFUSALS) {
                 noteThrottling(now);
             }
         }
     }
 
-    private void heard(LocalTick now) {
-        if (waitingSince != null && now.since(waitingSince).compareTo(OUTAGE) >= 0) {
+    private void heard(Access access, LocalTick now) {
+        if (isAway(now)) {
             returnedAt = now;
         }
-        waitingSince = null;
+        waitingSince.remove(access);
+    }
+
+    /** The one meaning of an outage: reads, or writes, have had neither a verdict nor a throttle for 2 s. */
+    public boolean isAway(LocalTick now) {
+        for (LocalTick since : waitingSince.values()) {
+            if (!now.isBefore(since.plus(OUTAGE))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** About what share of the latest attempts had to be repeated, for whatever reason. */
+    public double failingShare() {
+        return failingShare;
+    }
+
+    public Borrowing borrowing() {
+        return borrowing;
     }
 
     /** The longer a spell has lasted, the longer it is remembered. */
@@ -116,7 +151,7 @@ public final class BucketHealth {
         return answeredAt;
     }
 
-    /** When the bucket was first heard from after its latest outage. */
+    /** When the bucket was last heard from while it counted as {@linkplain #isAway away}. */
     public LocalTick returnedAt() {
         return returnedAt;
     }

@@ -38,27 +38,20 @@ public final class ConditionalWrite implements Scheduler.Timer {
 
     private final Context context;
     private final Write write;
-    private final HedgedRetry.Urgency urgency;
     private final Consumer<Outcome> settled;
     private Scheduler.Timer step = Scheduler.Timer.NONE;
     private int copies;
     private boolean reading;
     private boolean over;
 
-    private ConditionalWrite(Context context, Write write, HedgedRetry.Urgency urgency, Consumer<Outcome> settled) {
+    private ConditionalWrite(Context context, Write write, Consumer<Outcome> settled) {
         this.context = context;
         this.write = write;
-        this.urgency = urgency;
         this.settled = settled;
     }
 
     public static ConditionalWrite start(Context context, Write write, Consumer<Outcome> settled) {
-        return start(context, write, HedgedRetry.Urgency.NORMAL, settled);
-    }
-
-    public static ConditionalWrite start(
-            Context context, Write write, HedgedRetry.Urgency urgency, Consumer<Outcome> settled) {
-        var conditionalWrite = new ConditionalWrite(context, write, urgency, settled);
+        var conditionalWrite = new ConditionalWrite(context, write, settled);
         conditionalWrite.send();
         return conditionalWrite;
     }
@@ -72,10 +65,9 @@ public final class ConditionalWrite implements Scheduler.Timer {
 
     private void send() {
         reading = false;
-        step = HedgedRetry.<PutResult>start(
+        step = HedgedRetry.<PutResult>write(
                 context,
-                urgency,
-                null,
+                Backoff.usual(context),
                 attempt -> {
                     copies++;
                     context.bucket().put(write, attempt);

@@ -18,17 +18,21 @@ public final class RetriedReads {
     private RetriedReads() {}
 
     public static Scheduler.Timer get(Context context, String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        return HedgedRetry.first(context, attempt -> CheckedGet.send(context.bucket(), key, known, attempt), reply);
+        return HedgedRetry.read(
+                context,
+                Backoff.usual(context),
+                attempt -> CheckedGet.send(context.bucket(), key, known, attempt),
+                reply);
     }
 
-    /**
-     * As {@link #get}, for a read with a deadline. A throttle refuses at random, so with back-off one node in a large
-     * fleet always waits many times as long as the rest. The few that are refused twice send copies this far apart.
-     */
+    /** As {@link #get}, for a read with a deadline: see {@link Backoff#insisting}. */
     public static Scheduler.Timer insisting(
             Context context, String key, @Nullable ETag known, Duration gap, Consumer<GetResult> reply) {
-        return HedgedRetry.first(
-                context, gap, attempt -> CheckedGet.send(context.bucket(), key, known, attempt), reply);
+        return HedgedRetry.read(
+                context,
+                Backoff.usual(context).insisting(context, gap),
+                attempt -> CheckedGet.send(context.bucket(), key, known, attempt),
+                reply);
     }
 
     /** The object, or null if there is none. */
@@ -44,8 +48,8 @@ public final class RetriedReads {
     }
 
     public static Scheduler.Timer delete(Context context, String key, Runnable done) {
-        return HedgedRetry.<DeleteResult>first(
-                context, attempt -> context.bucket().delete(key, attempt), _ -> done.run());
+        return HedgedRetry.<DeleteResult>read(
+                context, Backoff.usual(context), attempt -> context.bucket().delete(key, attempt), _ -> done.run());
     }
 
     private static void listFrom(
@@ -54,8 +58,8 @@ public final class RetriedReads {
             @Nullable String from,
             Consumer<ListResult.Page> pages,
             Scheduler.Timer[] current) {
-        current[0] = HedgedRetry.<ListResult>first(
-                context, attempt -> context.bucket().list(prefix, from, attempt), result -> {
+        current[0] = HedgedRetry.<ListResult>read(
+                context, Backoff.usual(context), attempt -> context.bucket().list(prefix, from, attempt), result -> {
                     var page = (ListResult.Page) result;
                     if (page.continuation() != null) {
                         listFrom(context, prefix, page.continuation(), pages, current);

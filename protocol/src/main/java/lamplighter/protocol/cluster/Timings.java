@@ -142,4 +142,12 @@ public record Timings(Settings settings, int boxes) {
                         + 1e9 / rosterPoll().toNanos());
         return Math.max(0.1 * settings.budget(), USABLE_BUDGET * settings.budget() - quiet);
     }
+
+    /** The same in a brown-out, which has a third of the budget, and in which boxes state the throttled lease. */
+    public double brownOutRate() {
+        double quiet = boxes
+                * (1e9 / beatPeriod(lease(Duration.ZERO, true), true).toNanos()
+                        + 1e9 / rosterPoll().toNanos());
+        return Math.max(0.05 * settings.budget(), USABLE_BUDGET * settings.budget() / 3 - quiet);
+    }
 }

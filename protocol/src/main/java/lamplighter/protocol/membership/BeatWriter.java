@@ -13,6 +13,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.calls.Backoff;
 import lamplighter.protocol.calls.HedgedRetry;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.Timings;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * serve on. At most one of them lands, and which one settles them all. Until then the box obeys each.
  */
 public final class BeatWriter implements BucketContact {
-    /** What the heart needs from its incarnation. */
+    /** What the writer needs from its incarnation. */
     public interface Body {
         Beat compose(long sequence);
 
@@ -160,7 +161,11 @@ public final class BeatWriter implements BucketContact {
     private void beat() {
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
-        step = HedgedRetry.start(context, HedgedRetry.Urgency.BEAT, body.insistence(), this::send, _ -> {});
+        Backoff backoff = new BeatBackoff(
+                context, period(context.now()), () -> allowsUntil().minus(Lease.STOP_MARGIN));
+        Duration gap = body.insistence();
+        step = HedgedRetry.<PutResult>write(
+                context, gap == null ? backoff : backoff.insisting(context, gap), this::send, _ -> {});
     }
 
     private void send(Consumer<PutResult> attempt) {

@@ -6,6 +6,8 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.budget.Job;
+import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.roster.Departure;
@@ -38,6 +40,8 @@ final class Claim {
     private final Context context;
     private final int slot;
     private final Consumer<@Nullable Holding> over;
+    private @Nullable Job queued;
+    private int requestsLeft;
     private @Nullable LocalTick callingSince;
     private @Nullable Owner blockedBy;
     private Duration wait = FIRST_WAIT;
@@ -54,7 +58,16 @@ final class Claim {
         this.context = ownership.context();
         this.slot = slot;
         this.over = over;
-        ownership.turns().add(slot, blanks == null ? this::read : done -> claimUnread(blanks, done));
+        if (blanks == null) {
+            queue();
+        } else {
+            queue(1, job -> claimUnread(blanks, job));
+        }
+    }
+
+    /** How many it expects to make. */
+    int requestsLeft() {
+        return requestsLeft;
     }
 
     boolean isCallingFor(Duration span) {
@@ -65,8 +78,7 @@ final class Claim {
         if (callingSince != null) {
             return;
         } else if (!ownership.shouldHold(slot)) {
-            retry.cancel();
-            ownership.turns().remove(slot);
+            leaveQueue();
             over.accept(null);
         } else if (blockedBy != null && ownership.roster().hasLeft(blockedBy)) {
             queue();
@@ -78,68 +90,88 @@ final class Claim {
         if (callingSince != null) {
             wantedMeanwhile = true;
         } else if (blockedBy != null) {
-            read(() -> {});
-        } else {
-            ownership.turns().hurry(slot);
+            readAtOnce();
+        } else if (queued != null) {
+            queued.hurry();
         }
     }
 
     private void queue() {
-        retry.cancel();
-        blockedBy = null;
-        ownership.turns().add(slot, this::read);
+        queue(2, this::read);
     }
 
-    private void claimUnread(InitialBindings blanks, Runnable done) {
+    private void queue(int requests, Consumer<Job> work) {
+        leaveQueue();
+        blockedBy = null;
+        requestsLeft = requests;
+        queued = ownership.budget().enqueue(Priority.CLAIM, context.now(), job -> {
+            queued = null;
+            work.accept(job);
+        });
+    }
+
+    private void leaveQueue() {
+        retry.cancel();
+        if (queued != null) {
+            queued.end();
+            queued = null;
+        }
+    }
+
+    private void readAtOnce() {
+        leaveQueue();
+        ownership.budget().overdraw(Priority.CLAIM, 2, this::read);
+    }
+
+    private void claimUnread(InitialBindings blanks, Job job) {
         callingSince = context.now();
         Binding blank = Binding.blank(slot, blanks.write(), blanks.at());
         ETag tag = ETag.usualFor(blank.replacing(null).body());
-        write(blank, tag, ownership.follower().storeNow(), ownership.roster().epoch(), done);
+        write(blank, tag, ownership.follower().storeNow(), ownership.roster().epoch(), job);
     }
 
-    private void read(Runnable done) {
-        retry.cancel();
+    private void read(Job job) {
         callingSince = context.now();
         wantedMeanwhile = false;
         long epoch = ownership.roster().epoch();
-        RetriedReads.object(context, Binding.key(slot), found -> judge(found, epoch, done));
+        RetriedReads.object(job.context(), Binding.key(slot), found -> judge(found, epoch, job));
     }
 
-    private void judge(GetResult.@Nullable Found found, long epoch, Runnable done) {
+    private void judge(GetResult.@Nullable Found found, long epoch, Job job) {
         Binding binding = ownership.reads().check(slot, found);
         Owner owner = binding == null ? null : binding.owner();
         if (found != null && binding != null && ownership.self().equals(owner) && claimed == binding.generation()) {
             finish(
                     new Holding(ownership, binding, found.tag(), epoch),
-                    done); // It landed, and an operator has amended it.
+                    job); // It landed, and an operator has amended it.
         } else if (found == null || binding == null || !ownership.shouldHold(slot)) {
-            finish(null, done);
+            finish(null, job);
         } else if (owner == null
                 || owner.equals(ownership.self())
                 || ownership.roster().hasLeft(owner)) {
-            write(binding, found.tag(), found.now(), epoch, done);
+            write(binding, found.tag(), found.now(), epoch, job);
         } else {
             block(owner);
-            done.run();
+            job.end();
         }
     }
 
-    private void write(Binding current, ETag tag, StoreTime now, long epoch, Runnable done) {
+    private void write(Binding current, ETag tag, StoreTime now, long epoch, Job job) {
         Binding next = current.claimedBy(
                 ownership.self(), ownership.roster().floor(), context.uniqueId(), cause(current), now);
         claimed = next.generation();
-        ConditionalWrite.start(context, next.replacing(tag), outcome -> {
+        ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
             switch (outcome) {
                 case ConditionalWrite.Landed landed -> {
                     ownership.reads().wrote(next);
                     context.report(
                             Event.CLAIMED,
                             "claimed slot %d at generation %d: %s".formatted(slot, next.generation(), next.cause()));
-                    finish(new Holding(ownership, next, landed.tag(), epoch), done);
+                    finish(new Holding(ownership, next, landed.tag(), epoch), job);
                 }
                 case ConditionalWrite.Lost lost -> {
                     context.report(Event.CLAIM_LOST, "slot %d changed under a claim".formatted(slot));
-                    judge(lost.current(), epoch, done);
+                    judge(lost.current(), epoch, job);
                 }
             }
         });
@@ -163,15 +195,15 @@ final class Claim {
         ownership.follower().reach(owner.admitted(), () -> {});
         context.report(Event.CLAIM_BLOCKED, "slot %d is still held by %s".formatted(slot, owner.box()));
         if (wantedMeanwhile) {
-            read(() -> {});
+            readAtOnce();
         } else {
             retry = context.after(context.jitter(wait), this::queue);
             wait = Spans.min(LONGEST_WAIT, wait.multipliedBy(2));
         }
     }
 
-    private void finish(@Nullable Holding holding, Runnable done) {
+    private void finish(@Nullable Holding holding, Job job) {
         over.accept(holding);
-        done.run();
+        job.end();
     }
 }

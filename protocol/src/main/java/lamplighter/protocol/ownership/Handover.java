@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.budget.Job;
+import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.LocalTick;
@@ -37,7 +39,7 @@ final class Handover {
     private final Consumer<String> retire;
     private Supplier<@Nullable Reason> why = () -> null;
     private boolean ordered;
-    private boolean queued;
+    private @Nullable Job queued;
     private boolean hasTurn;
     private @Nullable Reason sentAwayFor;
     private @Nullable Reason awaited;
@@ -54,14 +56,19 @@ final class Handover {
     /** The roster wants the slot elsewhere. It goes in its turn, if there is still a reason by then. */
     void request(Supplier<@Nullable Reason> reason) {
         why = reason;
-        if (tenure.isOpen() && !queued && !hasTurn && due() != null) {
-            queued = true;
-            ownership.turns().add(tenure.slot(), done -> {
-                queued = false;
+        if (tenure.isOpen() && queued == null && !hasTurn && due() != null) {
+            queued = ownership.budget().enqueue(Priority.RELEASE, context.now(), _ -> {
+                leaveQueue();
                 hasTurn = true;
                 review(ordered);
-                done.run();
             });
+        }
+    }
+
+    void leaveQueue() {
+        if (queued != null) {
+            queued.end();
+            queued = null;
         }
     }
 

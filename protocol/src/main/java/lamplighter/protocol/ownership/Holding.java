@@ -12,9 +12,11 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.budget.Job;
+import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.calls.ConditionalWrite;
-import lamplighter.protocol.calls.HedgedRetry;
 import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,8 @@ public final class Holding implements Tenure {
     private long readUnderEpoch;
     private String reason = "";
     private boolean calling;
+    private @Nullable Job awaitedTurn;
+    private LocalTick savedAt = LocalTick.LONG_AGO;
     private Scheduler.Timer pause = Scheduler.Timer.NONE;
 
     Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch) {
@@ -165,12 +169,12 @@ public final class Holding implements Tenure {
             confirmRestarts();
         } else if (commits.isEmpty()) {
             if (phase.compareTo(Phase.STOPPED) >= 0) {
-                release();
+                ownership.budget().overdraw(Priority.RELEASE, 0, this::release); // The handover has paid.
             }
         } else if (context.now().isBefore(commits.readyAt())) {
             pause = context.at(commits.readyAt(), this::proceed);
-        } else if (ownership.leaseRunning()) {
-            save();
+        } else {
+            awaitTurnToSave();
         }
     }
 
@@ -186,7 +190,8 @@ public final class Holding implements Tenure {
         }
         phase = Phase.RETIRING;
         reason = "box %s handed it over: %s".formatted(ownership.self().box(), cause);
-        ownership.turns().remove(slot());
+        handover.leaveQueue();
+        hurryIfClosed();
         ownership.closed(this);
         ownership
                 .apps()
@@ -236,13 +241,36 @@ public final class Holding implements Tenure {
     private void reread() {
         calling = true;
         readUnderEpoch = ownership.roster().epoch();
-        RetriedReads.object(context, Binding.key(slot()), this::found);
+        RetriedReads.object(ownership.budget().as(Priority.CLAIM), Binding.key(slot()), this::found);
     }
 
-    private void save() {
+    /** The slot that was saved longest ago goes first, so one that commits flat out delays no other by more than a turn. */
+    private void awaitTurnToSave() {
         calling = true;
+        awaitedTurn = ownership.budget().enqueue(Priority.COMMIT, savedAt, job -> {
+            awaitedTurn = null;
+            if (commits.isEmpty() || context.now().isBefore(commits.readyAt())) { // Some were fenced meanwhile.
+                job.end();
+                calling = false;
+                proceed();
+            } else {
+                save(job);
+            }
+        });
+        hurryIfClosed();
+    }
+
+    private void hurryIfClosed() {
+        if (awaitedTurn != null && !isOpen()) {
+            awaitedTurn.hurry();
+        }
+    }
+
+    private void save(Job job) {
+        savedAt = context.now();
         Binding next = binding.committing(commits.take(), context.uniqueId());
-        ConditionalWrite.start(context, next.replacing(tag), HedgedRetry.Urgency.COMMIT, outcome -> {
+        ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
+            job.end();
             switch (outcome) {
                 case ConditionalWrite.Landed landed -> {
                     ownership.reads().wrote(next);
@@ -267,7 +295,7 @@ public final class Holding implements Tenure {
         proceed();
     }
 
-    private void release() {
+    private void release(Job job) {
         calling = true;
         phase = Phase.RELEASING;
         Binding next = binding.released(
@@ -275,7 +303,8 @@ public final class Holding implements Tenure {
                 reason,
                 ownership.follower().storeNow(),
                 startFailures.atRelease(binding, ownership.self().box()));
-        ConditionalWrite.start(context, next.replacing(tag), outcome -> {
+        ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
+            job.end();
             switch (outcome) {
                 case ConditionalWrite.Landed _ -> {
                     ownership.reads().wrote(next);
@@ -311,7 +340,7 @@ public final class Holding implements Tenure {
                     "slot %d, generation %d, is no longer this box's; killing its apps"
                             .formatted(slot(), generation()));
             abandon();
-            ownership.turns().remove(slot());
+            handover.leaveQueue();
             ownership.closed(this);
             ownership.follower().poll();
             ownership.apps().kill(this, () -> context.scheduler().execute(() -> ownership.over(this)));

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.budget.Budget;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.InitialBindings;
@@ -37,7 +38,7 @@ public final class Holdings {
     private final RosterFollower follower;
     private final Apps apps;
     private final Host host;
-    private final MovePacer turns;
+    private final Budget budget;
     private final SlotReads reads;
     private final CommitConfirmer commitConfirmer;
     private final Preparation preparation;
@@ -64,7 +65,7 @@ public final class Holdings {
         this.apps = apps;
         this.host = host;
         reconciled = known;
-        turns = new MovePacer(context, host::leaseRunning);
+        budget = new Budget(context, () -> follower.roster().timings(), host::leaseRunning);
         reads = new SlotReads(context, follower);
         commitConfirmer = new CommitConfirmer(context, follower);
         preparation = new Preparation(context, apps);
@@ -87,7 +88,7 @@ public final class Holdings {
 
     /** Whether nothing is being claimed here, and the rest of the fleet is about done too. */
     public boolean isSettled() {
-        return claims.isEmpty() && !turns.isFleetBusy();
+        return claims.isEmpty() && !budget.isFleetBusy();
     }
 
     /** Whether the bucket has long been giving no answer about a slot. */
@@ -110,16 +111,34 @@ public final class Holdings {
     public void reconcile() {
         Roster roster = follower.roster();
         List<Roster.Move> moves = roster.movesSince(reconciled);
-        turns.rosterMoved(roster, moves, self.number());
+        int requests = requestsFor(roster, moves);
+        budget.fleetGiven(requests, 3 * roster.slots() + roster.members().size());
         reconciled = roster;
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);
         moves.forEach(move -> claimIfDue(move.slot(), roster.blankOf(move)));
+        if (requests > 0) {
+            int releases = (int) held.keySet().stream()
+                    .filter(slot -> !ownership.shouldHold(slot))
+                    .count();
+            budget.ownPart(
+                    claims.values().stream().mapToInt(Claim::requestsLeft).sum(), releases);
+        }
+    }
+
+    /** What the moves cost the whole fleet. */
+    private static int requestsFor(Roster roster, List<Roster.Move> moves) {
+        int requests = Math.min(moves.size(), roster.members().size()); // Each heir reads the roster.
+        for (Roster.Move move : moves) {
+            requests += roster.blankOf(move) == null ? 2 : 1;
+            requests += roster.member(move.from()) == null ? 0 : 1;
+        }
+        return requests;
     }
 
     /** The lease runs again. */
     public void resume() {
-        turns.wake();
+        budget.wake();
         held.values().forEach(Holding::proceed);
     }
 
@@ -205,8 +224,8 @@ public final class Holdings {
         }
 
         @Override
-        public MovePacer turns() {
-            return turns;
+        public Budget budget() {
+            return budget;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package lamplighter.protocol.ownership;
 
 import lamplighter.protocol.Context;
+import lamplighter.protocol.budget.Budget;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
@@ -19,7 +20,7 @@ interface OwnershipContext {
 
     Apps apps();
 
-    MovePacer turns();
+    Budget budget();
 
     SlotReads reads();
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.bucket.Turns;
 import lamplighter.simulator.kernel.MachineClock;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
@@ -182,7 +183,8 @@ public abstract class Machine {
                 world.forkDice(),
                 (event, message) -> report(process, event, message),
                 new BucketHealth(),
-                fleet.decoder());
+                fleet.decoder(),
+                Turns.RESERVED);
     }
 
     private void report(VirtualProcess process, Event event, String message) {

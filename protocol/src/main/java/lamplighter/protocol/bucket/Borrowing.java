@@ -1,0 +1,60 @@
+package lamplighter.protocol.bucket;
+
+import java.time.Duration;
+import lamplighter.protocol.time.LocalTick;
+
+/**
+ * How many requests a second this node may make for work that can wait. It takes whatever the bucket gives until some call
+ * is throttled. Each throttle then halves the rate, down to a reserve, and the rate grows again with every quiet second.
+ *
+ * <p>A throttle that is answered this way says nothing of the bucket's health. So a lease is stretched only if the bucket
+ * still refuses when commits are down to their reserve.
+ */
+public final class Borrowing {
+    /** The rate is doubled after this long, sixteen times as high after twice as long, and soon unlimited. */
+    private static final Duration DOUBLES_IN = Duration.ofSeconds(20);
+
+    private static final Duration LATELY = Duration.ofSeconds(5);
+    private static final double RESERVE_OF_SHARE = 0.125;
+
+    /** Or a commit would not get its turn before its caller gave up. */
+    private static final double LEAST_RATE = 0.25;
+
+    private double share;
+    private double spentRate;
+    private LocalTick spentAt = LocalTick.LONG_AGO;
+    private double rateWhenCut = 1;
+    private LocalTick cutAt = LocalTick.LONG_AGO;
+
+    /** @param fairShare this node's part of the spare budget, in requests a second */
+    public void spent(double fairShare, LocalTick now) {
+        share = fairShare;
+        spentRate = spentRate(now) + 1;
+        spentAt = now;
+    }
+
+    /** It may be infinite. */
+    public double rate(LocalTick now) {
+        double quiet = (double) now.since(cutAt).toNanos() / DOUBLES_IN.toNanos();
+        return rateWhenCut * StrictMath.pow(2, quiet * quiet);
+    }
+
+    /** Takes a throttled call, and says whether this node had anything to give back. */
+    boolean yieldTo(LocalTick sent, LocalTick now) {
+        if (!now.isBefore(spentAt.plus(LATELY))) {
+            return false;
+        }
+        double reserve = Math.max(LEAST_RATE, RESERVE_OF_SHARE * share);
+        double half = Math.min(rate(now), Math.max(share, spentRate(now))) / 2;
+        if (!sent.isBefore(cutAt)) { // Calls that were sent together say no more than one of them.
+            rateWhenCut = Math.max(reserve, half);
+            cutAt = now;
+        }
+        return half > 0.75 * reserve;
+    }
+
+    /** About the requests of the last second. */
+    private double spentRate(LocalTick now) {
+        return spentRate * StrictMath.exp(-now.since(spentAt).toNanos() / 1e9);
+    }
+}

@@ -1,0 +1,134 @@
+package lamplighter.protocol.budget;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.time.LocalTick;
+
+/**
+ * One node's part of the requests that the bucket takes. Nodes share no counter, so each works its part out.
+ *
+ * <pre>
+ * beats, roster, seals    set aside by {@link Timings}; what they leave is the spare rate
+ * claims, releases        the spare rate, shared by the work that the roster gave each box, so that all finish together
+ * commits, housekeeping   whatever is idle, given back at the first throttle ({@link lamplighter.protocol.bucket.Borrowing})
+ * </pre>
+ *
+ * A strained bucket is taken to be in a brown-out, and the spare rate is then what a brown-out leaves.
+ */
+public final class Budget {
+    /** Of a brown-out's spare rate, while the bucket refuses most calls. The rest belongs to the beats. */
+    private static final double WHILE_CHOKED = 0.2;
+
+    /** Of the spare rate, for one node that borrows. */
+    private static final double MOST_BORROWED = 0.95;
+
+    private final Context context;
+    private final BucketHealth health;
+    private final Supplier<Timings> timings;
+    private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
+    private double claimShare;
+    private double releaseShare;
+    private double fleetBacklog;
+    private LocalTick backlogAt = LocalTick.LONG_AGO;
+
+    /** @param mayBegin whether jobs may begin; call {@link #wake} when it turns true */
+    public Budget(Context context, Supplier<Timings> timings, BooleanSupplier mayBegin) {
+        this.context = context;
+        this.health = context.bucketHealth();
+        this.timings = timings;
+        for (Priority priority : Priority.values()) {
+            Runnable spent = switch (priority) {
+                case CLAIM, RELEASE -> () -> {};
+                case COMMIT -> () -> borrowed(fairShare());
+                case HOUSEKEEPING -> () -> borrowed(1);
+            };
+            lanes.put(priority, new Lane(context, () -> rate(priority), mayBegin, spent));
+        }
+    }
+
+    /** A context in which every request waits for its turn. */
+    public Context as(Priority priority) {
+        return context.taking(lane(priority));
+    }
+
+    /** @param since of the jobs that wait, the one with the earliest goes first */
+    public Job enqueue(Priority priority, LocalTick since, Consumer<Job> work) {
+        return lane(priority).enqueue(since, work);
+    }
+
+    /** Begins a job of this many requests at once, because a handover has closed its slot and requests are held. */
+    public void overdraw(Priority priority, int requests, Consumer<Job> work) {
+        lane(priority).overdraw(requests, work);
+    }
+
+    /**
+     * The roster has given the fleet more work. Call it before queueing this box's part. Both count requests.
+     *
+     * @param most what it would take to move every slot, since one that is given to heir after heir moves only once
+     */
+    public void fleetGiven(int requests, int most) {
+        // After an outage the clock says that the fleet is done, and this box's own queue says that it is not.
+        double byOwnQueue = lane(Priority.CLAIM).queued() / Math.max(claimShare, fairShare());
+        fleetBacklog = Math.min(most, Math.max(fleetBacklog(), byOwnQueue) + requests);
+        backlogAt = context.now();
+    }
+
+    /** Of all that the fleet has still to do, this many requests are this box's. */
+    public void ownPart(int claims, int releases) {
+        double all = Math.max(1, Math.max(fleetBacklog(), claims + releases));
+        claimShare = claims / all;
+        releaseShare = releases / all;
+        lane(Priority.CLAIM).stagger();
+        lane(Priority.RELEASE).stagger();
+    }
+
+    /** Whether the fleet has more than a second's moves still to make. */
+    public boolean isFleetBusy() {
+        return fleetBacklog() > spareRate();
+    }
+
+    public void wake() {
+        lanes.values().forEach(Lane::wake);
+    }
+
+    private Lane lane(Priority priority) {
+        return requireNonNull(lanes.get(priority));
+    }
+
+    private double rate(Priority priority) {
+        return switch (priority) {
+            case CLAIM -> spareRate() * Math.max(claimShare, fairShare());
+            case RELEASE -> spareRate() * Math.max(releaseShare, fairShare() / 3); // The claim costs twice as much.
+            case COMMIT, HOUSEKEEPING ->
+                Math.min(MOST_BORROWED * spareRate(), health.borrowing().rate(context.now()));
+        };
+    }
+
+    private double spareRate() {
+        if (!health.strained(context.now())) {
+            return timings.get().spareRate();
+        }
+        return timings.get().brownOutRate() * (health.choked() ? WHILE_CHOKED : 1);
+    }
+
+    private double fairShare() {
+        return 1.0 / Math.max(1, timings.get().boxes());
+    }
+
+    private void borrowed(double share) {
+        health.borrowing().spent(share * spareRate(), context.now());
+    }
+
+    private double fleetBacklog() {
+        return Math.max(
+                0, fleetBacklog - spareRate() * context.now().since(backlogAt).toNanos() / 1e9);
+    }
+}

@@ -1,0 +1,49 @@
+package lamplighter.protocol.membership;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.calls.Backoff;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aims a beat's copies at the moment when serving must stop. Each waits at most half of the time that is left, and the
+ * last leaves just in time to be acknowledged, so the box rides out any outage that is over by then. While there is slack,
+ * copies slow down to the beat period, which leaves a returning bucket to the boxes that have none.
+ */
+final class BeatBackoff implements Backoff {
+    /** Nearly every put is answered in this time. */
+    private static final Duration LAST_COPY_LEAD = Duration.ofMillis(270);
+
+    private static final Duration LEAST_GAP = Duration.ofMillis(180);
+    private static final Duration ONCE_LAPSED = Duration.ofMillis(800);
+
+    private final Context context;
+    private final Duration period;
+    private final Supplier<LocalTick> stopsAt;
+
+    BeatBackoff(Context context, Duration period, Supplier<LocalTick> stopsAt) {
+        this.context = context;
+        this.period = period;
+        this.stopsAt = stopsAt;
+    }
+
+    @Override
+    public Duration next(@Nullable Failure failure, int times) {
+        LocalTick now = context.now();
+        Duration stalled = context.bucketHealth().resendAfter();
+        Duration first = failure == null ? stalled : context.jitter(LEAST_GAP);
+        Duration usual = Backoff.doubling(first, times);
+        Duration lead =
+                Spans.max(LAST_COPY_LEAD, Spans.times(context.bucketHealth().latency(), 1.5));
+        Duration left = stopsAt.get().minus(lead).leftAt(now);
+        if (left.compareTo(LEAST_GAP.dividedBy(2)) < 0) {
+            return Spans.max(failure == null ? stalled : Duration.ZERO, context.jitter(Spans.min(usual, ONCE_LAPSED)));
+        }
+        Duration aimed = left.compareTo(LEAST_GAP.multipliedBy(2)) < 0 ? left : left.dividedBy(2);
+        return Spans.min(aimed, Spans.min(usual, Spans.max(stalled, period)));
+    }
+}

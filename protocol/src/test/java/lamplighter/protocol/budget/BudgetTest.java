@@ -1,0 +1,104 @@
+package lamplighter.protocol.budget;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.protocol.Bench;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.time.LocalTick;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest {
+    private static final Timings TIMINGS = new Timings(Settings.DEFAULT, 600);
+
+    private final Bench bench = new Bench(1);
+    private final Context context = bench.context("box");
+    private final Budget budget = new Budget(context, () -> TIMINGS, () -> true);
+
+    @Test
+    void aBoxWithAHundredthOfTheClaimsGetsAHundredthOfTheSpareRate() {
+        budget.fleetGiven(100_000, 100_000);
+        read(Priority.CLAIM, 1000);
+        budget.ownPart(1000, 0);
+
+        assertThat(requestsIn(10)).isBetween(0.098 * TIMINGS.spareRate(), 0.102 * TIMINGS.spareRate());
+    }
+
+    @Test
+    void retriesPayToo() {
+        bench.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
+        budget.fleetGiven(100_000, 100_000);
+        read(Priority.CLAIM, 1000);
+        budget.ownPart(1000, 0);
+
+        assertThat(requestsIn(10)).isBetween(0.098 * TIMINGS.spareRate(), 0.102 * TIMINGS.spareRate());
+    }
+
+    @Test
+    void slotsThatAreReassignedAgainAndAgainAreNotPacedAsIfEachMoveWereMade() {
+        for (int epoch = 0; epoch < 100; epoch++) {
+            budget.fleetGiven(3000, 3000);
+        }
+        bench.runFor(ofSeconds(1));
+
+        assertThat(budget.isFleetBusy()).isFalse();
+    }
+
+    @Test
+    void commitsTakeWhatIsIdleAndGiveItBackBeforeTheBucketCountsAsThrottling() {
+        read(Priority.COMMIT, 200_000);
+        assertThat(requestsIn(1)).isGreaterThan(TIMINGS.spareRate() / 2);
+
+        bench.failWith(new Failure(Failure.Kind.THROTTLED, "SlowDown"));
+        bench.runFor(ofSeconds(2));
+        bench.failWith(null);
+
+        assertThat(context.bucketHealth().throttling(context.now())).isFalse();
+        assertThat(requestsIn(5)).isBetween(1.0, 5 * TIMINGS.spareRate() / 600);
+        bench.runFor(ofSeconds(80));
+        assertThat(requestsIn(1)).isGreaterThan(TIMINGS.spareRate() / 2);
+    }
+
+    @Test
+    void aBucketThatGoesOnRefusingIsThrottling() {
+        read(Priority.COMMIT, 1000);
+        bench.failWith(new Failure(Failure.Kind.THROTTLED, "SlowDown"));
+
+        bench.runFor(ofSeconds(20));
+
+        assertThat(context.bucketHealth().throttling(context.now())).isTrue();
+    }
+
+    @Test
+    void hurriedJobsGoFirstAndThenTheOldest() {
+        List<String> begun = new ArrayList<>();
+        budget.enqueue(Priority.CLAIM, context.now(), _ -> begun.add("new"));
+        budget.enqueue(Priority.CLAIM, LocalTick.LONG_AGO, _ -> begun.add("old"));
+        budget.enqueue(Priority.CLAIM, context.now(), _ -> begun.add("wanted")).hurry();
+        budget.enqueue(Priority.CLAIM, context.now(), _ -> begun.add("given up"))
+                .end();
+
+        bench.runFor(ofSeconds(5));
+
+        assertThat(begun).containsExactly("wanted", "old", "new");
+    }
+
+    private void read(Priority priority, int objects) {
+        bench.store("key", new byte[1]);
+        for (int i = 0; i < objects; i++) {
+            budget.enqueue(priority, context.now(), job -> RetriedReads.object(job.context(), "key", _ -> job.end()));
+        }
+    }
+
+    private double requestsIn(int seconds) {
+        bench.takeCalls();
+        bench.runFor(ofSeconds(seconds));
+        return bench.takeCalls().size();
+    }
+}
