@@ -40,7 +40,7 @@
   </dependencies>
 
   <profiles>
-    <!-- The plain RocksDB jar carries a native library for every platform. This one carries one. -->
+    <!-- The plain RocksDB jar carries a native library for every platform. This one carries Linux's, ARM included. -->
     <profile>
       <id>linux-amd64</id>
       <activation>

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Map;
+import java.util.zip.ZipFile;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.tools.Tools;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,6 +54,24 @@ class ReleaseIT {
         assertThat(Tools.run(insist, command, role, "--help").orFail())
                 .contains("-XX:AOTCache=" + home.toRealPath(), "Usage:")
                 .doesNotContain("WARNING", "warning:");
+    }
+
+    @Test
+    void itCarriesNativeLibrariesForBothKindsOfServer() throws Exception {
+        var natives = new ArrayList<String>();
+        try (var jars = Files.newDirectoryStream(home.resolve("lib"), "*.jar")) {
+            for (Path jar : jars) {
+                try (var zip = new ZipFile(jar.toFile())) {
+                    zip.stream()
+                            .filter(entry -> entry.getName().endsWith(".so"))
+                            .forEach(entry -> natives.add(entry.getName().replaceAll(".*/", "")));
+                }
+            }
+        }
+        assertThat(natives).contains("librocksdbjni-linux64.so", "librocksdbjni-linux-aarch64.so");
+        assertThat(natives.stream().filter(name -> name.contains("x86_64")))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(natives).contains(name.replace("x86_64", "aarch_64")));
     }
 
     @Test
