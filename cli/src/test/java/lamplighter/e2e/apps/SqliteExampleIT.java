@@ -1,0 +1,143 @@
+package lamplighter.e2e.apps;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code examples/sqlite-app}, written to all the time while its box is drained, killed and powered off. */
+@Timeout(600)
+class SqliteExampleIT {
+    private static final String HOST = "notes.test";
+    private static final Path EXAMPLE = Probe.ROOT.resolve("examples/sqlite-app");
+    private static final int CHUNK_BYTES = 64 * 1024;
+    private static final int WRITERS = 4;
+
+    /** The path of each note that was acknowledged, by its text. */
+    private final Map<String, String> acknowledged = new ConcurrentHashMap<>();
+
+    private volatile boolean writing = true;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void noAcknowledgedNoteIsLost() throws Exception {
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
+        Files.setPosixFilePermissions(
+                Files.createDirectory(dir.resolve("cache")), PosixFilePermissions.fromString("rwxrwxrwx"));
+        try (var cluster = Cluster.start(dir);
+                var http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build();
+                ExecutorService writers = Executors.newFixedThreadPool(WRITERS)) {
+            cluster.ok("cluster", "set", "lease=4s", "rebalance=off");
+            cluster.ok("hosts", "add", HOST);
+            Daemon edge = cluster.edge("e");
+            Daemon first = box(cluster, "a");
+            edge.served(HOST);
+            while (acknowledged.size() < 8) {
+                post(http, edge, UUID.randomUUID().toString().repeat(20_000));
+            }
+            Daemon second = box(cluster, "b");
+            cluster.awaitSettled(2);
+            Callable<Void> writer = () -> {
+                while (writing) {
+                    post(http, edge, UUID.randomUUID().toString());
+                    Thread.sleep(20);
+                }
+                return null;
+            };
+            var running = Stream.generate(() -> writers.submit(writer)).limit(WRITERS).toList();
+            try {
+                awaitMoreNotes();
+                assertThat(first.terminate()).isZero();
+                JsonNode prepared = servedBy(edge, "b");
+                assertThat(prepared.path("bytes").asLong()).isGreaterThan(5_000_000);
+                assertThat(second.log()).contains("app " + HOST + " was prepared");
+                assertThat(prepared.path("downloaded_at_start").asLong())
+                        .isLessThan(prepared.path("bytes").asLong() / CHUNK_BYTES / 2);
+
+                Daemon third = box(cluster, "c");
+                cluster.awaitSettled(2);
+                awaitMoreNotes();
+                second.powerOff();
+                servedBy(edge, "c");
+
+                // Its cache and its own copy of the file are now stale.
+                box(cluster, "a");
+                cluster.awaitSettled(2);
+                awaitMoreNotes();
+                third.kill();
+                servedBy(edge, "a");
+                awaitMoreNotes();
+            } finally {
+                writing = false;
+            }
+            for (var finished : running) {
+                finished.get();
+            }
+
+            acknowledged.forEach((text, path) -> assertThat(
+                            edge.request("GET", HOST, path).body().equals(text))
+                    .as("note %s is as it was written", path)
+                    .isTrue());
+        }
+    }
+
+    private Daemon box(Cluster cluster, String name) {
+        return cluster.box(
+                name,
+                "--app-command=" + EXAMPLE.resolve("notes.py"),
+                "--app-prepare=" + EXAMPLE.resolve("prepare.py"),
+                "--app-env=NOTES_CACHE=" + dir.resolve("cache"),
+                "--app-env=NOTES_BUCKET_URL=" + cluster.endpoint() + "/fleet/notes",
+                "--app-env=NOTES_ACCESS_KEY=devkey",
+                "--app-env=NOTES_SECRET_KEY=devsecret123");
+    }
+
+    private void post(HttpClient http, Daemon edge, String text) throws InterruptedException {
+        var request = HttpRequest.newBuilder(URI.create("http://" + edge.listen() + "/"))
+                .header("Host", HOST)
+                .POST(BodyPublishers.ofString(text));
+        try {
+            var reply = http.send(request.build(), BodyHandlers.ofString());
+            if (reply.statusCode() == 200) {
+                acknowledged.put(text, "/" + reply.body().replaceAll("[^0-9]", ""));
+            }
+        } catch (IOException notAcknowledged) {
+            // A reply that is cut off by the box's end promises nothing.
+        }
+    }
+
+    private void awaitMoreNotes() {
+        int before = acknowledged.size();
+        await().atMost(PATIENCE).until(() -> acknowledged.size() >= before + 5 * WRITERS);
+    }
+
+    private static JsonNode servedBy(Daemon edge, String box) {
+        return edge.served(HOST, answer -> answer.path("box").asText().equals(box));
+    }
+}

@@ -1,0 +1,119 @@
+"""Keeps a file in the bucket as chunks that never change, and a manifest that lists them.
+
+The app's state is the name of a manifest. Committing that name is the only step that changes what the next owner
+finds, and Lamplighter fences it. All else that a former owner writes goes under new names, which nobody looks at.
+"""
+
+import contextlib
+import hashlib
+import itertools
+import os
+import secrets
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
+from pathlib import Path
+
+import blobs
+
+CHUNK_BYTES = 64 * 1024
+STATE_TIMEOUT_S = 30
+# Names a recent manifest for the prepare step, which cannot read the state. Nothing else trusts it.
+HINT = "hint"
+TRANSFERS = ThreadPoolExecutor(8)
+
+
+def new_name(content: bytes) -> str:
+    """Never the same twice, so a former owner's late delete cannot hit what a later owner wrote."""
+    return f"{hashlib.sha256(content).hexdigest()}-{secrets.token_hex(8)}"
+
+
+def is_named(content: bytes, name: str) -> bool:
+    """Whether these are the bytes that the name was made for."""
+    return name.startswith(f"{hashlib.sha256(content).hexdigest()}-")
+
+
+def call_state_api(method: str, body: bytes | None = None) -> str:
+    """Any answer but success is an OSError."""
+    headers = {"Authorization": f"Bearer {os.environ['LAMPLIGHTER_STATE_TOKEN']}"}
+    request = urllib.request.Request(os.environ["LAMPLIGHTER_STATE_URL"], body, headers, method=method)
+    with urllib.request.urlopen(request, timeout=STATE_TIMEOUT_S) as response:
+        return str(response.read().decode())
+
+
+class Cache:
+    """This box's copies of the app's chunks. Each is checked when it is used, so any may be stale, torn or lost."""
+
+    def __init__(self) -> None:
+        """Makes a folder that only this app's user can enter."""
+        self.folder = Path(
+            os.environ["NOTES_CACHE"], f"{os.environ['LAMPLIGHTER_BOX']}@{os.environ['LAMPLIGHTER_APP']}"
+        )
+        self.folder.mkdir(mode=0o700, exist_ok=True)
+        if self.folder.lstat().st_uid != os.getuid():
+            raise SystemExit(f"{self.folder} belongs to another user")
+        self.downloaded: list[str] = []
+
+    def fill(self, manifest: str) -> dict[str, bytes]:
+        """Returns the manifest's chunks in order, by name, and drops every other file."""
+        names = self._get(manifest).decode().split()
+        chunks = dict(zip(names, TRANSFERS.map(self._get, names), strict=True))
+        for file in self.folder.iterdir():
+            if file.name not in chunks and file.name != manifest:
+                file.unlink()
+        return chunks
+
+    def _get(self, name: str) -> bytes:
+        file = self.folder / name
+        if file.exists() and is_named(content := file.read_bytes(), name):
+            return content
+        if not is_named(content := blobs.call("GET", name), name):
+            raise OSError(f"{name} is damaged")
+        self.downloaded.append(name)
+        file.write_bytes(content)
+        return content
+
+
+class SavedFile:
+    """A local file that begins as it was last saved, on whichever box."""
+
+    def __init__(self, cache: Cache) -> None:
+        """Rebuilds it from the state. What an earlier run left here may hold writes that were never saved."""
+        try:
+            self._manifest = call_state_api("GET")
+        except urllib.error.HTTPError as error:
+            if error.code != HTTPStatus.NOT_FOUND:
+                raise
+            self._manifest = ""
+        chunks = cache.fill(self._manifest) if self._manifest else {}
+        self._names = list(chunks)
+        self._tidying = ThreadPoolExecutor(1)
+        self.path = cache.folder / "notes.db"
+        self.path.write_bytes(b"".join(chunks.values()))
+
+    def save(self) -> None:
+        """Uploads the chunks that changed, and then commits. After an OSError, the commit may or may not land."""
+        content = self.path.read_bytes()
+        chunks = [content[start : start + CHUNK_BYTES] for start in range(0, len(content), CHUNK_BYTES)]
+        names, uploads = [], {}
+        for chunk, name in zip(chunks, itertools.chain(self._names, itertools.repeat("")), strict=False):
+            names.append(name if is_named(chunk, name) else new_name(chunk))
+            if names[-1] != name:
+                uploads[names[-1]] = chunk
+        if names == self._names:
+            return
+        listing = "\n".join(names).encode()
+        manifest = new_name(listing)
+        uploads[manifest] = listing
+        list(TRANSFERS.map(lambda name: blobs.call("PUT", name, uploads[name]), uploads))
+        call_state_api("PUT", manifest.encode())
+        replaced = {self._manifest, *self._names} - {"", *names}
+        self._manifest, self._names = manifest, names
+        self._tidying.submit(self._tidy, replaced)
+
+    def _tidy(self, replaced: set[str]) -> None:
+        """Safe once the commit is confirmed: every later owner starts from it, or from one after it."""
+        with contextlib.suppress(OSError):
+            blobs.call("PUT", HINT, self._manifest.encode())
+            list(TRANSFERS.map(lambda name: blobs.call("DELETE", name), replaced))
