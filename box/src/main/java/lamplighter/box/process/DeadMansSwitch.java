@@ -74,7 +74,7 @@ final class DeadMansSwitch {
 
     private DeadMansSwitch(String script, RunnerSettings settings, String... arguments) {
         signature = List.of(NAME, settings.identity());
-        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", script));
+        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", Priority.raiseSessionInShell() + script));
         line.addAll(signature);
         line.addAll(List.of(arguments));
         command = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD);

@@ -1,9 +1,11 @@
 package lamplighter.box.process;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,6 +58,11 @@ final class Priority {
         }
     }
 
+    /** A line of shell that raises the shell's own session, if it is allowed to. */
+    static String raiseSessionInShell() {
+        return "echo " + GUARD_NICE + " >" + OWN_SESSION + "\n";
+    }
+
     /** The start of a command line that executes the rest at an app's priority. */
     static List<String> lowerProcess() {
         return List.of("nice", "-n", Integer.toString(APP_NICE - Linux.nice()));
@@ -104,9 +111,9 @@ final class Priority {
     }
 
     private static boolean trySet(Path autogroup, int nice) {
-        try {
-            Files.writeString(autogroup, Integer.toString(nice), WRITE);
-            return true;
+        // "Try again" comes as a write of no bytes, on which Files.writeString throws an unchecked exception.
+        try (var file = FileChannel.open(autogroup, WRITE)) {
+            return file.write(US_ASCII.encode(Integer.toString(nice))) > 0;
         } catch (IOException refused) {
             return false;
         }

@@ -16,6 +16,8 @@ import java.util.Optional;
  * @param startTicks when it was forked, in clock ticks since the boot
  */
 record ProcessStat(int pid, String name, int parent, long startTicks) {
+    private static final String SELF = Long.toString(ProcessHandle.current().pid());
+
     /** Empty if the process is gone. */
     static Optional<ProcessStat> of(int pid) {
         String text;
@@ -37,7 +39,8 @@ record ProcessStat(int pid, String name, int parent, long startTicks) {
     /** Every process, highest id first: apps are mostly younger than the rest of the machine. */
     static List<Integer> allIds() throws IOException {
         String[] entries = new File("/proc").list();
-        if (entries == null) {
+        // Without our own entry, it is not the real thing, and finding no app there would prove nothing.
+        if (entries == null || !List.of(entries).contains(SELF)) {
             throw new IOException("/proc cannot be listed");
         }
         List<Integer> ids = new ArrayList<>(entries.length);

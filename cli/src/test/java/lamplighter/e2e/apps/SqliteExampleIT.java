@@ -70,7 +70,8 @@ class SqliteExampleIT {
                 }
                 return null;
             };
-            var running = Stream.generate(() -> writers.submit(writer)).limit(WRITERS).toList();
+            var running =
+                    Stream.generate(() -> writers.submit(writer)).limit(WRITERS).toList();
             try {
                 awaitMoreNotes();
                 assertThat(first.terminate()).isZero();
