@@ -3,7 +3,8 @@
 
 Start `hub` on one machine, and `boxes` or `edge` on each of the others, all with the same AWS_SECRET_ACCESS_KEY.
 The hub runs the store and the drill. Every other machine sends it a datagram 40 times a second, which says what runs
-there. The last one to arrive marks the machine's death, so the list of faults writes itself.
+there. The last one to arrive marks the machine's death, so the list of faults writes itself. Nodes listen on
+every interface, on ports from 2000 up, so use a private network.
 """
 
 import argparse
@@ -41,8 +42,13 @@ class Machine:
     def nodes(self) -> list[dict[str, str]]:
         """Each node's name and addresses."""
         ports = range(FIRST_NODE_PORT, FIRST_NODE_PORT + 2 * self.count, 2)
-        at = self.address
-        return [{"name": f"{self.role}-{at}-{p}", "listen": f"{at}:{p}", "admin": f"{at}:{p + 1}"} for p in ports]
+        at, name = self.address, f"{self.role}-{self.address.replace('.', '-')}"
+        return [{"name": f"{name}-{p}", "listen": f"{at}:{p}", "admin": f"{at}:{p + 1}"} for p in ports]
+
+
+def anywhere(address: str) -> str:
+    """The same port on every interface."""
+    return "0.0.0.0:" + address.rpartition(":")[2]
 
 
 def start(log: Path, *command: object) -> subprocess.Popen[bytes]:
@@ -88,10 +94,10 @@ def run_member(args: argparse.Namespace) -> None:
         return False
 
     def start_node(number: int, node: dict[str, str]) -> None:
-        flags = [f"--{name}={value}" for name, value in node.items()]
+        flags = [f"--name={node['name']}", f"--listen={anywhere(node['listen'])}", f"--admin={anywhere(node['admin'])}"]
         flags += [f"--pool={args.pool}", f"--clock-skew={random.randint(-MAX_SKEW_S, MAX_SKEW_S)}s"]
         if args.role == "box":
-            flags += [f"--data={args.out / node['name']}", *app_flags(args, number)]
+            flags += [f"--advertise={node['listen']}", f"--data={args.out / node['name']}", *app_flags(args, number)]
         start(args.out / f"{node['name']}.log", args.launcher, args.role, *flags)
         wait_for(node["name"], lambda: answers(node["admin"], "/healthz"))
 
@@ -119,10 +125,10 @@ def app_flags(args: argparse.Namespace, number: int) -> list[str]:
     return [*flags, f"--app-env=APP_CACHE={cache}", "--app-env=JAVA_HOME"]
 
 
-def listen(address: str, last_heard: dict[Machine, float]) -> None:
+def listen(last_heard: dict[Machine, float]) -> None:
     """Tells members that the bucket is ready, and notes each one's latest pulse."""
     members = socket.socket(type=socket.SOCK_DGRAM)
-    members.bind((address, PULSE_PORT))
+    members.bind(("", PULSE_PORT))
     while True:
         pulse, sender = members.recvfrom(1024)
         if pulse:
@@ -134,14 +140,14 @@ def listen(address: str, last_heard: dict[Machine, float]) -> None:
 def run_hub(args: argparse.Namespace) -> None:
     """Brings the fleet up, records it, and judges the record."""
     out, store, audit = args.out, f"{args.hub}:{STORE_PORT}", args.out / "audit.jsonl"
-    flags = [f"--listen={store}", f"--data={out / 'store'}", f"--audit-log={audit}", "--profile=reference"]
+    flags = [f"--listen={anywhere(store)}", f"--data={out / 'store'}", f"--audit-log={audit}", "--profile=reference"]
     start(out / "store.log", OWN_LAUNCHER, "store", *flags)
     wait_for("the bucket", lambda: succeeds(args.launcher, "init"))
     if args.set and not succeeds(args.launcher, "cluster", "set", *args.set):
         sys.exit("the settings were refused")
 
     last_heard: dict[Machine, float] = {}
-    threading.Thread(target=listen, args=(args.hub, last_heard), daemon=True).start()
+    threading.Thread(target=listen, args=(last_heard,), daemon=True).start()
 
     def nodes(role: str) -> list[dict[str, str]]:
         return [node for machine in list(last_heard) if machine.role == role for node in machine.nodes()]
