@@ -15,6 +15,18 @@
       <artifactId>lamplighter-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only for reading scenario files. -->
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-drill</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

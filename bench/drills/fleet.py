@@ -4,7 +4,7 @@
 Start `hub` on one machine, and `boxes` or `edge` on each of the others, all with the same AWS_SECRET_ACCESS_KEY.
 The hub runs the store and the drill. Every other machine sends it a datagram 40 times a second, which says what runs
 there. The last one to arrive marks the machine's death, so the list of faults writes itself. Nodes listen on
-every interface, on ports from 2000 up, so use a private network.
+every interface, on ports from 3000 up, so use a private network.
 """
 
 import argparse
@@ -26,7 +26,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 OWN_LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "lamplighter"
-STORE_PORT, PULSE_PORT, FIRST_NODE_PORT, FIRST_APP_PORT, APP_PORTS = 2000, 2001, 2002, 4000, 12384
+STORE_PORT, PULSE_PORT, FIRST_NODE_PORT, FIRST_APP_PORT, APP_PORTS = 3000, 3001, 3002, 4000, 12384
 PULSE_S, DEAD_AFTER_S, LONGEST_WAIT_S, MAX_SKEW_S = 0.025, 5, 600, 600
 started: list[subprocess.Popen[bytes]] = []
 
@@ -98,8 +98,11 @@ def run_member(args: argparse.Namespace) -> None:
         flags += [f"--pool={args.pool}", f"--clock-skew={random.randint(-MAX_SKEW_S, MAX_SKEW_S)}s"]
         if args.role == "box":
             flags += [f"--advertise={node['listen']}", f"--data={args.out / node['name']}", *app_flags(args, number)]
-        start(args.out / f"{node['name']}.log", args.launcher, args.role, *flags)
-        wait_for(node["name"], lambda: answers(node["admin"], "/healthz"))
+        log = args.out / f"{node['name']}.log"
+        process = start(log, args.launcher, args.role, *flags)
+        wait_for(node["name"], lambda: process.poll() is not None or answers(node["admin"], "/healthz"))
+        if process.returncode is not None:
+            sys.exit(log.read_text())
 
     wait_for("the bucket", bucket_is_ready)
     # A JVM's start keeps a core busy, so some cores are left for the boxes that already have leases to keep.
@@ -118,7 +121,7 @@ def app_flags(args: argparse.Namespace, number: int) -> list[str]:
         return ["--demo-app"]
     cache = args.out / f"cache-{number}"
     cache.mkdir(exist_ok=True)
-    cache.chmod(0o777)
+    cache.chmod(0o1777)
     ports = APP_PORTS // args.count
     first = FIRST_APP_PORT + number * ports
     flags = [f"--app-command={args.app_command}", f"--app-ports={first}-{first + ports - 1}"]

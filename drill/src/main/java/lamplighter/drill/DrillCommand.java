@@ -19,7 +19,6 @@ import lamplighter.drill.run.LocalDrill;
 import lamplighter.drill.scenario.Attachment;
 import lamplighter.drill.scenario.BadInput;
 import lamplighter.drill.scenario.Scenario;
-import lamplighter.drill.scenario.ScenarioReader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -85,9 +84,9 @@ public final class DrillCommand implements Callable<Integer> {
         var dir = new RecordDir(out.toAbsolutePath());
         try {
             if (scenarioFile != null && attachFile == null) {
-                return runScenario(ScenarioReader.read(scenarioFile), dir, err);
+                return runScenario(Scenario.read(scenarioFile), dir, err);
             } else if (attachFile != null && scenarioFile == null) {
-                return attach(Attachment.read(attachFile), dir, err);
+                return attach(attachFile, dir, err);
             }
             throw new BadInput("give either a scenario file or --attach FILE");
         } catch (BadInput | DrillFailure e) {
@@ -118,12 +117,15 @@ public final class DrillCommand implements Callable<Integer> {
         return report.promisesKept() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    private int attach(Attachment fleet, RecordDir dir, PrintWriter err) throws IOException, InterruptedException {
+    private int attach(Path file, RecordDir dir, PrintWriter err) throws IOException, InterruptedException {
         if (seed != null || !settings.isEmpty() || appCommand != null || launcher != null || boxesPerProcess != null) {
             throw new BadInput("--attach starts no fleet, and takes no other option than --out");
         }
+        Attachment fleet = Attachment.read(file);
+        List<String> hostnames = fleet.readHostnames(file);
+        Path auditLog = fleet.auditLog() == null ? null : file.resolveSibling(fleet.auditLog());
         dir.prepare();
-        new AttachedDrill(fleet, dir, err).run();
+        new AttachedDrill(fleet, hostnames, auditLog, dir, err).run();
         spec.commandLine()
                 .getOut()
                 .println("Recorded. Next: lamplighter check " + out + " --audit-log FILE --faults FILE");

@@ -2,7 +2,6 @@ package lamplighter.simulator;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,9 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import lamplighter.drill.scenario.BadInput;
+import lamplighter.drill.scenario.Scenario;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
-import lamplighter.simulator.scenario.Scenario;
 import lamplighter.simulator.scenario.ScenarioRun;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "scenario",
-        description = "Models the timing of scenario files under the reference store profile.",
+        description =
+                "Models the timing of scenario files under the reference store profile, with demo apps and brief requests.",
         footer = "%nExample: bin/simulate scenario scenarios/pool-loss.json --set witness=on")
 final class ScenarioCommand implements Callable<Integer> {
     @Spec
@@ -76,7 +77,7 @@ final class ScenarioCommand implements Callable<Integer> {
                     requireNonNullElse(boxes, read.boxes()),
                     requireNonNullElse(hostnames, read.hostnames()),
                     requireNonNullElse(edges, read.edges()));
-            var wanted = new LinkedHashMap<>(requireNonNullElse(scenario.settings(), Map.of()));
+            var wanted = new LinkedHashMap<>(scenario.settings());
             wanted.putAll(overrides);
             String slots = wanted.remove("slots");
             Settings settings = Settings.DEFAULT;
@@ -89,7 +90,9 @@ final class ScenarioCommand implements Callable<Integer> {
                     slots == null ? CatalogHead.DEFAULT_SLOTS : Integer.parseInt(slots),
                     settings,
                     trace ? line -> out.write(line + "\n") : null);
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (BadInput e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage());
+        } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), file + ": " + e.getMessage());
         }
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import lamplighter.drill.scenario.Action;
@@ -45,7 +44,7 @@ final class RealApps {
             return List.of("--demo-app");
         }
         try {
-            Files.setPosixFilePermissions(Files.createDirectories(cache), PosixFilePermissions.fromString("rwxrwxrwx"));
+            Files.setAttribute(Files.createDirectories(cache), "unix:mode", Integer.parseInt("1777", 8));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

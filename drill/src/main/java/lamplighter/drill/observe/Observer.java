@@ -157,8 +157,12 @@ public final class Observer implements AutoCloseable {
         traffic.setRate(rps);
     }
 
+    public void meterMachine() {
+        recorder.note(new Note.MachineLoad(Time.now(), machineLoad()));
+    }
+
     /** The share of this machine's CPU that was in use since the last call. */
-    public static double machineLoad() {
+    static double machineLoad() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
     }
 

@@ -17,21 +17,18 @@ import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.Recorder;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Attachment;
+import org.jspecify.annotations.Nullable;
 
 /** Sends traffic to a fleet that someone else starts and faults, and records what it sees. It speaks only HTTP. */
-public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progressOut) {
+public record AttachedDrill(
+        Attachment fleet, List<String> hostnames, @Nullable Path auditLog, RecordDir dir, PrintWriter progressOut) {
     private static final long LONGEST_WAIT = 120 * Time.SECOND;
 
     public void run() throws IOException, InterruptedException {
         try (var recorder = new Recorder(dir)) {
             var progress = new Progress(progressOut, recorder);
             try (var observer = new Observer(
-                            recorder,
-                            fleet.edges(),
-                            fleet.hostnames(),
-                            fleet.traffic(),
-                            fleet.seed(),
-                            fleet.adminToken());
+                            recorder, fleet.edges(), hostnames, fleet.traffic(), fleet.seed(), fleet.adminToken());
                     var storeMeter = new StoreMeter(
                             fleet.store(),
                             Objects.requireNonNullElse(System.getenv("AWS_SECRET_ACCESS_KEY"), ""),
@@ -43,14 +40,13 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                 progress.say("the store's clock is %.3f s ahead, give or take %.3f s"
                         .formatted(Time.seconds(clock.ahead()), Time.seconds(clock.error())));
                 recorder.note(setup(clock));
-                fleet.boxes().forEach((box, admin) -> observer.views().setUp(box, admin, true));
-                Path auditLog = fleet.auditLog();
+                fleet.boxes().forEach(box -> observer.views().setUp(box.name(), box.admin(), true));
+
                 if (auditLog != null) {
                     tasks.start(() -> new AuditTail(observer).follow(auditLog));
                 }
-                progress.say(
-                        "looking up %,d hostnames".formatted(fleet.hostnames().size()));
-                List<String> unbound = observer.awaitBound(fleet.hostnames(), Time.now() + LONGEST_WAIT);
+                progress.say("looking up %,d hostnames".formatted(hostnames.size()));
+                List<String> unbound = observer.awaitBound(hostnames, Time.now() + LONGEST_WAIT);
                 if (!unbound.isEmpty()) {
                     throw new DrillFailure("the edges show no owner for %,d hostnames, such as %s"
                             .formatted(unbound.size(), unbound.getFirst()));
@@ -67,6 +63,7 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                     Time.sleepUntil(start);
                     tasks.every(Progress.PERIOD, () -> progress.say(observer.progress()));
                     tasks.every(Time.SECOND, storeMeter::read);
+                    tasks.every(Time.SECOND, observer::meterMachine);
                     tasks.every(Observer.USAGE_PERIOD, observer::meterNodes);
                     sentinels.patrol();
                 });
@@ -81,7 +78,7 @@ public record AttachedDrill(Attachment fleet, RecordDir dir, PrintWriter progres
                 fleet.seed(),
                 Map.of(),
                 fleet.boxes().size(),
-                fleet.hostnames().size(),
+                hostnames.size(),
                 fleet.edges().stream().map(Attachment.Edge::name).toList(),
                 /* attached= */ true,
                 0,

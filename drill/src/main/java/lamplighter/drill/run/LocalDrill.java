@@ -80,10 +80,7 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         stage.tasks().start(() -> {
             Time.sleepUntil(start);
             stage.tasks().every(Time.SECOND, storeMeter::read);
-            stage.tasks()
-                    .every(
-                            Time.SECOND,
-                            () -> stage.recorder().note(new Note.MachineLoad(Time.now(), Observer.machineLoad())));
+            stage.tasks().every(Time.SECOND, stage.observer()::meterMachine);
             stage.tasks().every(Observer.USAGE_PERIOD, processMeter::read);
             stage.tasks().every(Observer.USAGE_PERIOD, stage.observer()::meterNodes);
             stage.tasks().every(SERVING_PERIOD, () -> {

@@ -32,12 +32,11 @@ public enum Action {
         this.optional = optional;
     }
 
-    List<String> required() {
-        return required;
-    }
-
-    List<String> optional() {
-        return optional;
+    void check(String field, boolean given) {
+        InputFile.require(given || !required.contains(field), field + " is missing: " + this + " needs it");
+        InputFile.require(
+                !given || required.contains(field) || optional.contains(field),
+                field + " is not allowed here: " + this + " does not take it");
     }
 
     /** Whether the target stops answering at the moment of the fault. */

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import lamplighter.drill.record.Time;
-import lamplighter.drill.scenario.ScenarioReader;
+import lamplighter.drill.scenario.Scenario;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FleetPartsTest {
     @Test
     void singleVictimsGetProcessesOfTheirOwnAndAWholePoolWholeGroups() {
-        var layout = new Layout(ScenarioReader.read(Path.of("../scenarios/growth-pool-loss.json")), 25);
+        var layout = new Layout(Scenario.read(Path.of("../scenarios/growth-pool-loss.json")), 25);
 
         assertThat(layout.processes("dc")).filteredOn(size -> size == 1).hasSize(20);
         assertThat(layout.processes("dc").stream().reduce(0, Integer::sum)).isEqualTo(1000);
@@ -31,7 +31,7 @@ class FleetPartsTest {
 
     @Test
     void aLargeEventIsRoundedOffWithOneGroupsWorthOfSinglesInTheWholeFleet() {
-        var layout = new Layout(ScenarioReader.read(Path.of("../scenarios/churn.json")), 100);
+        var layout = new Layout(Scenario.read(Path.of("../scenarios/churn.json")), 100);
 
         assertThat(layout.processes("dc")).filteredOn(size -> size == 1).hasSize(4 + 34);
         assertThat(layout.leastBytes()).isBetween(10L << 30, 12L << 30);

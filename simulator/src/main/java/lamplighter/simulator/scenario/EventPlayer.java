@@ -11,6 +11,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import lamplighter.drill.scenario.Action;
+import lamplighter.drill.scenario.Role;
+import lamplighter.drill.scenario.Scenario;
+import lamplighter.drill.scenario.Scenario.Event;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.time.Spans;
@@ -22,8 +26,6 @@ import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
-import lamplighter.simulator.scenario.Scenario.Action;
-import lamplighter.simulator.scenario.Scenario.Happening;
 
 /** Carries out a scenario's events. */
 final class EventPlayer {
@@ -52,8 +54,8 @@ final class EventPlayer {
         this.hostnames = fleet.spec().hostnames();
     }
 
-    void perform(Happening event) {
-        Duration length = Spans.ofSeconds(event.forS());
+    void perform(Event event) {
+        Duration length = Spans.ofSeconds(requireNonNullElse(event.forS(), 0.0));
         switch (event.action()) {
             case STORE_THROTTLE -> fleet.store().throttle(event.maxRps(), length);
             case STORE_RESTART -> fleet.store().goAway(length, false);
@@ -87,13 +89,13 @@ final class EventPlayer {
     }
 
     /** Each at a random moment of its own part of the spread. */
-    private void stagger(Happening event, int count, IntConsumer step) {
+    private void stagger(Event event, int count, IntConsumer step) {
         IntStream.range(0, count)
                 .forEach(i -> timeline.after(
                         Spans.ofSeconds(event.spreadS() * (i + random.nextDouble()) / count), () -> step.accept(i)));
     }
 
-    private void strike(Machine target, Happening event, Duration length, int oneIn) {
+    private void strike(Machine target, Event event, Duration length, int oneIn) {
         fleet.world().trace("FAULT", () -> event.action() + " " + target);
         if (target instanceof BoxMachine box) {
             box.agent().wouldServe().forEach(tenure -> slotsOfLastTargets.add(tenure.slot()));
@@ -124,7 +126,7 @@ final class EventPlayer {
     }
 
     private List<Machine> pick(Scenario.Target target) {
-        List<Machine> all = List.copyOf(target.role() == Scenario.Role.BOX ? fleet.boxes() : fleet.edges());
+        List<Machine> all = List.copyOf(target.role() == Role.BOX ? fleet.boxes() : fleet.edges());
         List<Machine> eligible = all.stream()
                 .filter(machine -> machine.process().isAlive())
                 .filter(machine -> target.pool() == null || machine.pool().equals(target.pool()))

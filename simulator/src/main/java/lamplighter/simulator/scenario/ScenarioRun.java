@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import lamplighter.drill.scenario.Scenario;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.Spans;

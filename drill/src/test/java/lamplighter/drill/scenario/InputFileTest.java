@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
-class ScenarioReaderTest {
+class InputFileTest {
     private static final Path SCENARIOS = Path.of("../scenarios");
 
     @TempDir
@@ -24,26 +24,29 @@ class ScenarioReaderTest {
     @Test
     void everyShippedScenarioIsValid() throws IOException {
         try (var files = Files.list(SCENARIOS)) {
-            assertThat(files.map(ScenarioReader::read)).hasSizeGreaterThan(12);
+            assertThat(files.map(Scenario::read)).hasSizeGreaterThan(12);
         }
     }
 
     @Test
     void theRandomMixHasEveryAction() {
-        assertThat(ScenarioReader.read(SCENARIOS.resolve("random-mix.json")).events())
+        assertThat(Scenario.read(SCENARIOS.resolve("random-mix.json")).events())
                 .map(Scenario.Event::action)
                 .contains(Action.values());
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            "edges"          | "edgse"                   | edgse is not allowed here
-            "edges": 2       | "edges": 2.5              | edges must be a whole number, not 2.5
+            "edges"          | "edgse"                   | edges is missing
+            "edges": 2       | "edges": 2, "edgse": 2    | edgse is not allowed here
+            "about"          | "abuot"                   | about is missing
+            "edges": 2       | "edges": 0                | edges must be from 1 to 100, not 0
+            "edges": 2       | "edges": 2.5              | edges must be a whole number
             "edges": 2       | "edges": 2, "edges": 3    | not valid JSON at line 6
             "dc": 3          | "DC": 3                   | pools.DC is not a pool name
-            "zipf": 1.1      | "zipf": "1.1"             | traffic.zipf must be a number from 0 to 10
+            "zipf": 1.1      | "zipf": "1.1"             | traffic.zipf must be a number
             _p99_ms": 200    | _p99_ms": 20              | store.latency_p99_ms must be from 50 to
-            "at_s": 75       | "at_s": 750               | events[3].at_s must be a number from 0 to 150
+            "at_s": 75       | "at_s": 750               | events[3].at_s must be from 0 to 150
             "power_off"      | "poweroff"                | events[0].do must be one of [power_off, kill,
             "power_off"      | "pause"                   | events[0].for_s is missing: pause needs it
             "pause"          | "kill"                    | events[1].for_s is not allowed here
@@ -56,10 +59,29 @@ class ScenarioReaderTest {
         String text = Files.readString(SCENARIOS.resolve("small.json"));
         Path file = Files.writeString(dir.resolve("s.json"), text.replace(right, wrong));
 
-        assertThatThrownBy(() -> ScenarioReader.read(file))
+        assertThatThrownBy(() -> Scenario.read(file))
                 .isInstanceOf(BadInput.class)
                 .hasMessageStartingWith(file.toString())
                 .hasMessageContaining(complaint);
+    }
+
+    @Test
+    void anAttachFileAndItsFaultsGetTheirDefaults() throws IOException {
+        String text = """
+                {"about": "", "seed": 1, "store": "127.0.0.1:1", "boxes": [], "hostnames_file": "h", "duration_s": 5,
+                 "edges": [{"name": "e", "listen": "localhost:2", "admin": "127.0.0.1:3"}],
+                 "traffic": {"rps": 1, "zipf": 1, "write_share": 0}}""";
+        Attachment fleet = Attachment.read(Files.writeString(dir.resolve("a.json"), text));
+        Path faults = Files.writeString(dir.resolve("f.json"), """
+                {"faults": [{"at_ms": 1, "do": "power_off", "nodes": ["a"]}, {"at_ms": 2, "do": "store_restart"}]}""");
+
+        assertThat(fleet.edges().getFirst().listen().getAddress().isLoopbackAddress())
+                .isTrue();
+        assertThat(fleet.probeOneIn()).isEqualTo(1);
+        assertThat(fleet.adminToken()).isEmpty();
+        assertThat(OutsideFault.read(faults)).map(OutsideFault::role).containsExactly(Role.BOX, Role.STORE);
+        assertThatThrownBy(() -> Attachment.read(Files.writeString(dir.resolve("a.json"), text.replace(":3", ""))))
+                .hasMessageEndingWith("edges[0].admin must be HOST:PORT");
     }
 
     @Test
