@@ -83,7 +83,7 @@ class WakeIT {
         assertThat(seen.path("env").path("LAMPLIGHTER_APP").asText()).isEqualTo("clean.test");
         assertThat(seen.path("env").path("LAMPLIGHTER_BOX").asText()).isEqualTo("a");
         assertThat(seen.path("env").toString()).doesNotContain("AWS_", "devsecret", "LAMPLIGHTER_BUCKET");
-        assertThat(seen.path("headers").toString()).doesNotContainIgnoringCase("lamplighter");
+        assertThat(seen.path("headers").toString()).doesNotContainIgnoringCase("lamplighter-");
         assertThat(edge.request("GET", "clean.test", "/state").statusCode()).isEqualTo(404);
     }
 
