@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import lamplighter.box.apps.App;
 import lamplighter.box.apps.AppMetrics;
+import lamplighter.box.apps.BoxHealth;
 import lamplighter.box.apps.HostedApps;
 import lamplighter.box.apps.RequestGate;
 import lamplighter.box.apps.TrafficThread;
@@ -46,6 +47,7 @@ public final class Agent implements AutoCloseable {
     private final Box box;
     private volatile boolean leaving;
     private volatile @Nullable String illness;
+    private volatile @Nullable String startTrouble;
 
     /** Makes the kind of app that the box runs. */
     public interface AppKind {
@@ -66,7 +68,8 @@ public final class Agent implements AutoCloseable {
         // The box must know its port and its apps, and they their box. None of them acts before the box has started.
         var made = new CompletableFuture<Box>();
         Supplier<Gate> gate = () -> made.join().gate();
-        apps = new HostedApps(kind.create(metrics, gate), settings.timeouts(), traffic, guard, metrics);
+        App.Factory factory = kind.create(metrics, gate);
+        apps = new HostedApps(factory, settings.timeouts(), traffic, guard, metrics);
         relay = Relay.toApps(
                 traffic.loop(), Limits.BOX, new RequestGate(gate, apps, traffic, metrics, settings.maxRequests()));
         var identity = Identity.generate();
@@ -79,6 +82,13 @@ public final class Agent implements AutoCloseable {
         Profile profile = settings.profile(port.listen(settings.listen().resolve()), identity.fingerprint());
         box = new Box(node.context(), profile, apps);
         made.complete(box);
+        BoxHealth health = factory.boxHealth();
+        if (health != null) {
+            health.reportTo(complaint -> {
+                startTrouble = complaint;
+                reportHealth();
+            });
+        }
         LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
     }
 
@@ -105,13 +115,24 @@ public final class Agent implements AutoCloseable {
     /** An unhealthy box asks for its apps to be moved. */
     public void setHealthy(boolean healthy, String why) {
         illness = healthy ? null : why;
-        node.context().scheduler().execute(() -> box.healthy(healthy, why));
+        reportHealth();
+    }
+
+    private void reportHealth() {
+        node.context().scheduler().execute(() -> {
+            Optional<String> complaint = complaint();
+            box.healthy(complaint.isEmpty(), complaint.orElse(""));
+        });
+    }
+
+    private Optional<String> complaint() {
+        return Optional.ofNullable(illness).or(() -> Optional.ofNullable(startTrouble));
     }
 
     private Optional<String> whyUnfit() {
         return leaving
                 ? Optional.of("it is shutting down")
-                : Optional.ofNullable(box.unfit()).or(() -> Optional.ofNullable(illness));
+                : Optional.ofNullable(box.unfit()).or(this::complaint);
     }
 
     /** Hands every app over and leaves the fleet. Completes with false if that did not finish in time. */

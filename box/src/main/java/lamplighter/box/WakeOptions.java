@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import lamplighter.box.apps.AppMetrics;
+import lamplighter.box.apps.BoxHealth;
 import lamplighter.box.apps.IdleCpu;
 import lamplighter.box.apps.Launcher;
 import lamplighter.box.apps.OnDemandApp;
@@ -73,7 +74,15 @@ final class WakeOptions {
                         prepareLead,
                         traffic);
         var starts = new StartQueue(maxStarts, new IdleCpu(), traffic);
-        return new OnDemandApp.Host(launcher, starts, preparer, startTimeout, hangTimeout, traffic, metrics);
+        return new OnDemandApp.Host(
+                launcher,
+                starts,
+                new BoxHealth(BoxHealth.FIRST_REST, traffic),
+                preparer,
+                startTimeout,
+                hangTimeout,
+                traffic,
+                metrics);
     }
 
     /** It runs as the app's user, gets no port, generation or token, and the kernel ends it with the agent. */

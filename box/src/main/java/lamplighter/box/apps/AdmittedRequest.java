@@ -168,9 +168,12 @@ public final class AdmittedRequest implements Observer {
     }
 
     /** A wake takes time, so the lease is checked once more before the app sees a byte (rule 12). */
-    void forward(Upstream upstream) {
+    void forward(Upstream upstream, @Nullable String key) {
         if (isAllowed()) {
             dials++;
+            if (key != null) {
+                exchange.request().headers().set(Launcher.KEY_HEADER, key);
+            }
             exchange.forward(upstream);
         } else {
             turnAway(Refusal.LEASE_LAPSED);

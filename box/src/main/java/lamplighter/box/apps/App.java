@@ -37,6 +37,10 @@ public interface App {
         /** @param changed to be called whenever {@link #isAwake} may have changed */
         App create(Tenure tenure, String name, Runnable changed);
 
+        default @Nullable BoxHealth boxHealth() {
+            return null;
+        }
+
         default @Nullable Preparer preparer() {
             return null;
         }

@@ -33,6 +33,7 @@ final class AppHealth {
 
     private final Tenure tenure;
     private final String app;
+    private final BoxHealth box;
     private final Scheduler clock;
     private final Backoff backoff = new Backoff();
     private boolean hasEverAnswered;
@@ -44,7 +45,8 @@ final class AppHealth {
     private LocalTick lastFull = LocalTick.LONG_AGO;
     private LocalTick askedForRoom = LocalTick.LONG_AGO;
 
-    AppHealth(Tenure tenure, String app, Scheduler clock) {
+    AppHealth(Tenure tenure, String app, BoxHealth box, Scheduler clock) {
+        this.box = box;
         this.tenure = tenure;
         this.app = app;
         this.clock = clock;
@@ -78,6 +80,7 @@ final class AppHealth {
             failuresInARow = 0;
             trouble = null;
             tenure.started(app);
+            box.started();
         }
     }
 
@@ -101,6 +104,9 @@ final class AppHealth {
             failuresInARow += now.since(startedAt).compareTo(SLOW_FAILURE) >= 0 ? 2 : 1;
             if (failuresInARow >= (hasEverAnswered ? FAILURES_IF_PROVEN : FAILURES_IF_NEW)) {
                 tenure.cannotStart(app, reason);
+                if (tenure.failedOn(app).isEmpty()) {
+                    box.didNotStart(app);
+                }
             }
         }
         return pause;

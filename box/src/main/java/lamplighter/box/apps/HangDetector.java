@@ -27,6 +27,7 @@ final class HangDetector {
     private static final int LOOKS_PER_TIMEOUT = 12;
 
     private final Upstream app;
+    private final @Nullable String key;
     private final Duration timeout;
     private final TrafficThread traffic;
     private final Runnable hung;
@@ -38,8 +39,9 @@ final class HangDetector {
     private @Nullable Timer nextLook;
 
     /** @param timeout zero never to judge */
-    HangDetector(Upstream app, Duration timeout, TrafficThread traffic, Runnable hung) {
+    HangDetector(Upstream app, @Nullable String key, Duration timeout, TrafficThread traffic, Runnable hung) {
         this.app = app;
+        this.key = key;
         this.timeout = timeout;
         this.traffic = traffic;
         this.hung = hung;
@@ -122,8 +124,8 @@ final class HangDetector {
 
         private void send(Channel connected, AdmittedRequest like, boolean isTheApp) {
             if (isTheApp && like.isAllowed() && connected.isOpen()) {
-                String head = "GET / HTTP/1.1\r\nHost: %s\r\nUser-Agent: lamplighter\r\nConnection: close\r\n\r\n"
-                        .formatted(like.host());
+                String head = "GET / HTTP/1.1\r\nHost: %s\r\nUser-Agent: lamplighter\r\nConnection: close\r\n%s\r\n"
+                        .formatted(like.host(), key == null ? "" : Launcher.KEY_HEADER + ": " + key + "\r\n");
                 var _ = connected.pipeline().addLast(this).writeAndFlush(Unpooled.copiedBuffer(head, ISO_8859_1));
             } else {
                 Sockets.closeNow(connected);

@@ -8,11 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends the runs of an {@link OnDemandApp}. All calls, in both directions, are on the traffic thread. */
 public interface Launcher {
+    String KEY_HEADER = "Lamplighter-Run-Key";
+
     /** The run's id, or nothing if the box has no room for another app. The listener is never called from within. */
     OptionalInt launch(Tenure tenure, String app, Runner.Listener listener);
 
     /** What must pass for each new connection to the run, or null if nothing else can come to listen at its address. */
     default Upstream.@Nullable Check checkFor(int run, String address) {
+        return null;
+    }
+
+    /** What the run wants in {@link #KEY_HEADER}, to tell the box from other programs on the machine; null for nothing. */
+    default @Nullable String keyFor(int run) {
         return null;
     }
 

@@ -61,6 +61,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     public record Host(
             Launcher launcher,
             StartQueue starts,
+            BoxHealth boxHealth,
             @Nullable Preparer preparer,
             Duration startTimeout,
             Duration hangTimeout,
@@ -85,6 +86,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     private State state = State.ASLEEP;
     private int run;
     private @Nullable Upstream upstream;
+    private @Nullable String key;
     private @Nullable HangDetector hangs;
     private LocalTick startedAt = LocalTick.LONG_AGO;
     private LocalTick lastUsed = LocalTick.LONG_AGO;
@@ -102,7 +104,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         this.tenure = tenure;
         this.name = name;
         this.changed = changed;
-        health = new AppHealth(tenure, name, traffic);
+        health = new AppHealth(tenure, name, host.boxHealth(), traffic);
     }
 
     @Override
@@ -112,7 +114,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             forwarded.add(request);
             request.handToApp(traffic.now());
             hangs.asked(request);
-            request.forward(upstream);
+            request.forward(upstream, key);
         } else if (!tenure.isOpen()) {
             request.turnAway(Refusal.MOVING);
         } else if (lapsed) {
@@ -192,7 +194,8 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     @Override
     public void started(int startedRun, String address) {
         upstream = Upstream.app(Integer.toString(run), address, host.launcher().checkFor(run, address));
-        hangs = new HangDetector(upstream, host.hangTimeout(), traffic, this::hung);
+        key = host.launcher().keyFor(run);
+        hangs = new HangDetector(upstream, key, host.hangTimeout(), traffic, this::hung);
         poll(upstream, traffic.now());
     }
 

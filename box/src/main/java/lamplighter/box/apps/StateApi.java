@@ -28,11 +28,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import lamplighter.node.HostPort;
 import lamplighter.node.Listening;
 import lamplighter.protocol.ownership.Binding;
@@ -48,6 +51,7 @@ public final class StateApi {
     private static final String BEARER = "Bearer ";
     private static final byte[] NOTHING = new byte[0];
     private static final int MAX_CONNECTIONS = 4096;
+    private static final String NO_APP = "";
     private static final int IDLE_SECONDS = 120;
 
     /** So many dead tokens are still told "fenced out"; older ones are merely unknown. */
@@ -58,12 +62,22 @@ public final class StateApi {
     private final SequencedSet<String> revoked = new LinkedHashSet<>();
     private final AppMetrics metrics;
     private final String url;
+
+    /** Open connections, oldest first, by the app whose token they last showed; under no name until they show one. */
+    private final Map<String, SequencedSet<Channel>> connectionsOf = new HashMap<>();
+
+    private final int maxConnections;
     private int connections;
 
     private record Grant(Tenure tenure, String app) {}
 
     /** Listens. Not from the loop. */
     public StateApi(HostPort address, EventLoop loop, AppMetrics metrics) throws IOException {
+        this(address, loop, metrics, MAX_CONNECTIONS);
+    }
+
+    StateApi(HostPort address, EventLoop loop, AppMetrics metrics, int maxConnections) throws IOException {
+        this.maxConnections = maxConnections;
         this.metrics = metrics;
         var server = new ServerBootstrap().group(loop).channelFactory(EventLoops.listeners());
         int port = Listening.open(server, address.resolve(), "--state-listen " + address, this::accept)
@@ -93,23 +107,45 @@ public final class StateApi {
     }
 
     private void accept(Channel channel) {
-        var _ = channel.closeFuture().addListener(_ -> connections--);
-        if (++connections > MAX_CONNECTIONS) {
-            var _ = channel.close();
-            return;
+        if (connections >= maxConnections) {
+            // Whoever holds the most pays, so an app that leaks connections cannot stop its neighbours' commits (rule
+            // 14).
+            var _ = Collections.max(connectionsOf.values(), Comparator.comparingInt(Set::size))
+                    .getFirst()
+                    .close();
         }
+        var connection = new Connection();
+        connection.chargeTo(NO_APP, channel);
+        var _ = channel.closeFuture().addListener(_ -> connection.discharge(channel));
         channel.pipeline()
                 .addLast(
                         new ReadTimeoutHandler(IDLE_SECONDS),
                         new HttpServerCodec(),
                         new HttpServerKeepAliveHandler(),
                         new HttpObjectAggregator(Binding.MAX_STATE_BYTES),
-                        new Connection());
+                        connection);
     }
 
     /** Takes one request at a time. An app that sends another before its answer is cut off. */
     private final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
         private boolean busy;
+        private String holder = NO_APP;
+
+        void chargeTo(String app, Channel channel) {
+            discharge(channel);
+            if (channel.isOpen()) {
+                holder = app;
+                connectionsOf.computeIfAbsent(app, _ -> new LinkedHashSet<>()).add(channel);
+                connections++;
+            }
+        }
+
+        void discharge(Channel channel) {
+            connectionsOf.computeIfPresent(holder, (_, channels) -> {
+                connections -= channels.remove(channel) ? 1 : 0;
+                return channels.isEmpty() ? null : channels;
+            });
+        }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
@@ -122,6 +158,7 @@ public final class StateApi {
             boolean isBearer = credentials.regionMatches(true, 0, BEARER, 0, BEARER.length());
             String token = isBearer ? credentials.substring(BEARER.length()) : "";
             Grant grant = grants.get(token);
+            chargeTo(grant == null ? NO_APP : grant.app(), context.channel());
             if (request.decoderResult().isFailure()) {
                 answer(context, BAD_REQUEST, NOTHING);
                 var _ = context.close();

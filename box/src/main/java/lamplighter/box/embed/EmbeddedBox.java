@@ -11,6 +11,7 @@ import java.util.List;
 import lamplighter.box.Agent;
 import lamplighter.box.AgentSettings;
 import lamplighter.box.apps.AppTimeouts;
+import lamplighter.box.apps.BoxHealth;
 import lamplighter.box.apps.IdleCpu;
 import lamplighter.box.apps.OnDemandApp;
 import lamplighter.box.apps.Preparer;
@@ -209,6 +210,7 @@ public final class EmbeddedBox implements AutoCloseable {
                     (metrics, gate) -> new OnDemandApp.Host(
                             new InProcessLauncher(apps, gate, traffic, timeouts.stop()),
                             new StartQueue(StartQueue.DEFAULT_AT_ONCE, new IdleCpu(), traffic),
+                            new BoxHealth(BoxHealth.FIRST_REST, traffic),
                             prepare == null
                                     ? null
                                     : new Preparer(

@@ -1,6 +1,7 @@
 package lamplighter.box.embed;
 
 import static java.lang.System.Logger.Level.WARNING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -8,11 +9,14 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +52,9 @@ final class InProcessLauncher implements Launcher {
 
     /** Each completes with how long the run's handlers may go on before they are interrupted. */
     private final Map<Integer, CompletableFuture<Duration>> endings = new HashMap<>();
+
+    /** Only the box knows it, so no other program on the machine gets past the gate by calling an app's port. */
+    private final String key = UUID.randomUUID().toString();
 
     private int lastRun;
 
@@ -110,8 +117,7 @@ final class InProcessLauncher implements Launcher {
         }
     }
 
-    private static void serve(
-            EmbeddedApp app, String name, CompletableFuture<Duration> ending, Consumer<String> listening)
+    private void serve(EmbeddedApp app, String name, CompletableFuture<Duration> ending, Consumer<String> listening)
             throws IOException, InterruptedException {
         try (ExecutorService handlers = Executors.newVirtualThreadPerTaskExecutor()) {
             var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -132,7 +138,13 @@ final class InProcessLauncher implements Launcher {
     }
 
     /** The JDK's server would close the connection without a word. */
-    private static void handle(EmbeddedApp app, String name, HttpExchange exchange) throws IOException {
+    private void handle(EmbeddedApp app, String name, HttpExchange exchange) throws IOException {
+        List<String> given = exchange.getRequestHeaders().getOrDefault(KEY_HEADER, List.of(""));
+        if (!MessageDigest.isEqual(key.getBytes(UTF_8), given.getFirst().getBytes(UTF_8))) {
+            exchange.sendResponseHeaders(403, -1);
+            exchange.close();
+            return;
+        }
         try {
             app.handle(exchange);
         } catch (RuntimeException e) {
@@ -140,6 +152,11 @@ final class InProcessLauncher implements Launcher {
             throw e;
         }
         exchange.close();
+    }
+
+    @Override
+    public String keyFor(int run) {
+        return key;
     }
 
     @Override

@@ -61,6 +61,7 @@ final class AppBench implements Launcher, AutoCloseable {
 
     private final EventLoopGroup group = EventLoops.create("traffic", 1);
     final TrafficThread traffic = new TrafficThread(group.next());
+    final BoxHealth boxHealth = new BoxHealth(Duration.ofMillis(300), traffic);
     private final HttpClient edge =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Map<Integer, FakeRun> alive = new ConcurrentHashMap<>();
@@ -132,6 +133,7 @@ final class AppBench implements Launcher, AutoCloseable {
         var host = new OnDemandApp.Host(
                 this,
                 new StartQueue(maxStarts, () -> idleCores, traffic),
+                boxHealth,
                 prepare == null ? null : new Preparer(prepare, Duration.ZERO, traffic),
                 startTimeout,
                 hangTimeout,

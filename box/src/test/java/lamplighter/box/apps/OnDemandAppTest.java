@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import lamplighter.box.process.Ending;
 import lamplighter.protocol.membership.AppLoad;
@@ -82,6 +83,21 @@ class OnDemandAppTest {
 
         assertThat(refusal(second)).isEqualTo("app-failed");
         assertThat(bench.tenure.movesAskedFor).containsExactly("shop: exited with status 3");
+    }
+
+    @Test
+    void aBoxOnWhichFiveAppsInARowDoNotStartComplainsForAWhile() throws Exception {
+        var complaints = new LinkedBlockingQueue<String>();
+        bench.boxHealth.reportTo(complaint -> complaints.add(String.valueOf(complaint)));
+        bench.open();
+        failTwice("a", "b", "c", "d");
+        bench.listensAtOnce = true;
+        bench.get("sound").get();
+        bench.nextRun();
+        failTwice("e", "f", "g", "h", "i");
+
+        assertThat(complaints.take()).endsWith("did not start on it: e, f, g, h, i");
+        assertThat(complaints.take()).isEqualTo("null");
     }
 
     @Test
@@ -182,6 +198,18 @@ class OnDemandAppTest {
         bench.traffic.execute(() -> ended.accept(Optional.of("exited with status 1")));
 
         assertThat(request.get().body()).isEqualTo("run 2");
+    }
+
+    private void failTwice(String... apps) throws Exception {
+        bench.listensAtOnce = false;
+        for (int round = 0; round < 2; round++) {
+            Thread.sleep(round * 600L); // Their pause.
+            for (String app : apps) {
+                var request = bench.get(app);
+                bench.nextRun().end(Ending.exited(1));
+                assertThat(refusal(request)).isEqualTo("app-failed");
+            }
+        }
     }
 
     private List<String> troubles() {

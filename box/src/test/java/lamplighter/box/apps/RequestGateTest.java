@@ -82,7 +82,15 @@ class RequestGateTest {
             public void kill(int run) {}
         };
         open(
-                new OnDemandApp.Host(launcher, new StartQueue(1, () -> 0, traffic), null, LONG, LONG, traffic, metrics),
+                new OnDemandApp.Host(
+                        launcher,
+                        new StartQueue(1, () -> 0, traffic),
+                        new BoxHealth(LONG, traffic),
+                        null,
+                        LONG,
+                        LONG,
+                        traffic,
+                        metrics),
                 LONG,
                 LONG);
         tenure.saving = true;

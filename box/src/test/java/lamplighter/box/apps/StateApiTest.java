@@ -1,17 +1,21 @@
 package lamplighter.box.apps;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.node.HostPort;
 import lamplighter.protocol.ownership.Tenure.Commit;
@@ -81,6 +85,33 @@ class StateApiTest {
         var put = call("PUT", shop, "x".repeat(4096));
         tenure.nextCommit().accept(Commit.SAVED);
         assertThat(put.get().statusCode()).isEqualTo(204);
+    }
+
+    @Test
+    void anAppThatLeaksConnectionsLosesItsOwnAndNotItsNeighboursCommit() throws Exception {
+        api = new StateApi(new HostPort("127.0.0.1", 0), loop, new AppMetrics(new PrometheusRegistry()), 8);
+        String blog = loop.submit(() -> api.grant(tenure, "blog")).get();
+        String leaky = loop.submit(() -> api.grant(tenure, "leaky")).get();
+        var earlier = call("PUT", blog, "one");
+        var commit = tenure.nextCommit();
+        var leaked = new ArrayList<Socket>();
+        try {
+            for (int i = 0; i < 20; i++) {
+                leaked.add(new Socket(
+                        InetAddress.getLoopbackAddress(), URI.create(api.url()).getPort()));
+                String head = "GET /v1/state HTTP/1.1\r\nAuthorization: Bearer " + leaky + "\r\n\r\n";
+                leaked.getLast().getOutputStream().write(head.getBytes(US_ASCII));
+                assertThat(leaked.getLast().getInputStream().read()).isEqualTo('H');
+            }
+
+            assertThat(call("GET", blog, "").get().statusCode()).isEqualTo(404);
+            commit.accept(Commit.SAVED);
+            assertThat(earlier.get().statusCode()).isEqualTo(204);
+        } finally {
+            for (Socket socket : leaked) {
+                socket.close();
+            }
+        }
     }
 
     private CompletableFuture<HttpResponse<String>> call(String method, String token, String body) {

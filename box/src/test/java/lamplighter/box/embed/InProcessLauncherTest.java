@@ -1,0 +1,67 @@
+package lamplighter.box.embed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import lamplighter.box.apps.Launcher;
+import lamplighter.box.process.Ending;
+import lamplighter.box.process.Runner;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class InProcessLauncherTest {
+    @Test
+    void anAppsPortServesOnlyTheBox() throws Exception {
+        var launcher = new InProcessLauncher(
+                _ -> exchange -> exchange.sendResponseHeaders(204, -1), () -> null, Runnable::run, Duration.ZERO);
+        var address = new CompletableFuture<String>();
+        int run = launcher.launch(null, "shop", new Runner.Listener() {
+                    @Override
+                    public void started(int id, String at) {
+                        address.complete(at);
+                    }
+
+                    @Override
+                    public void gone(int id, Ending ending) {}
+                })
+                .orElseThrow();
+        try (var client = HttpClient.newHttpClient()) {
+            var request = HttpRequest.newBuilder(URI.create("http://" + address.get()));
+
+            assertThat(client.send(request.build(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(403);
+            request.header(Launcher.KEY_HEADER, launcher.keyFor(run));
+            assertThat(client.send(request.build(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(204);
+        } finally {
+            launcher.kill(run);
+        }
+    }
+
+    @Test
+    void aPrepareStepThatTakesTooLongIsInterrupted() throws Exception {
+        var interrupted = new CountDownLatch(1);
+        var outcome = new CompletableFuture<Optional<String>>();
+        EmbeddedApp.Prepare endless = _ -> {
+            try {
+                new CountDownLatch(1).await();
+            } finally {
+                interrupted.countDown();
+            }
+        };
+
+        InProcessLauncher.preparing(endless, Duration.ofMillis(50), Runnable::run)
+                .run("shop", outcome::complete);
+
+        assertThat(outcome.get()).contains("did not finish in time");
+        interrupted.await();
+    }
+}
