@@ -5,6 +5,7 @@ The app, and a child that does its best to get away, each append "APP BOX GENERA
 PROBE_LOG every few milliseconds. An app named crash.* exits at once, mute.* never listens, stubborn.* ignores SIGTERM,
 and committer.* commits all the time and records the answers as the role "commit-STATUS". The child of unmarked.* sheds
 the guard's mark, and workers.* has a worker in a process group of its own, which records being continued as "woke".
+sessions.* has five children, each in a session of its own.
 """
 
 import base64
@@ -190,6 +191,9 @@ def main() -> None:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
     if who.startswith("workers."):
         start_worker(log, who)
+    if who.startswith("sessions."):
+        for _ in range(5):
+            subprocess.Popen(["sleep", "300"], start_new_session=True)
     if who.startswith("committer."):
         threading.Thread(target=commit_for_ever, args=(log, who), daemon=True).start()
     threading.Thread(target=tick, args=(log, who, "app"), daemon=True).start()

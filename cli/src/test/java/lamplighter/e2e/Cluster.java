@@ -78,6 +78,7 @@ public final class Cluster implements AutoCloseable {
     /** Starts the store on its usual address and disk, also after it was killed. */
     public void startStore() {
         store = daemon(
+                List.of(),
                 "store",
                 storeAddress,
                 storeAddress,
@@ -91,16 +92,21 @@ public final class Cluster implements AutoCloseable {
 
     /** Starts a box, and returns at once. Unless the flags name an app, it has the demo app. */
     public Daemon box(String name, String... flags) {
+        return boxUnder(List.of(), name, flags);
+    }
+
+    /** The same through a command, such as {@code setpriv}, that replaces itself with the agent. */
+    public Daemon boxUnder(List<String> wrapper, String name, String... flags) {
         var arguments = new ArrayList<>(List.of("--data", dir.resolve(name).toString()));
         if (Stream.of(flags).noneMatch(flag -> flag.startsWith("--app-command") || flag.startsWith("--app-driver"))) {
             arguments.add("--demo-app");
         }
-        return node("box", name, join(arguments, flags));
+        return node(wrapper, "box", name, join(arguments, flags));
     }
 
     /** Starts an edge, and returns at once. */
     public Daemon edge(String name, String... flags) {
-        return node("edge", name, flags);
+        return node(List.of(), "edge", name, flags);
     }
 
     /** Runs a command against this cluster's bucket. */
@@ -145,19 +151,20 @@ public final class Cluster implements AutoCloseable {
                 .forEach(ProcessHandle::destroyForcibly);
     }
 
-    private Daemon node(String role, String name, String... flags) {
+    private Daemon node(List<String> wrapper, String role, String name, String... flags) {
         String listen = Launcher.freeAddress();
         String admin = Launcher.freeAddress();
         return daemon(
+                wrapper,
                 name,
                 listen,
                 admin,
                 join(List.of(role, "--name", name, "--pool", "test", "--listen", listen, "--admin", admin), flags));
     }
 
-    private Daemon daemon(String name, String listen, String admin, String... arguments) {
+    private Daemon daemon(List<String> wrapper, String name, String listen, String admin, String... arguments) {
         Path log = dir.resolve(name + ".log");
-        var daemon = new Daemon(name, launcher.start(log, arguments), listen, admin, log);
+        var daemon = new Daemon(name, launcher.start(wrapper, log, arguments), listen, admin, log);
         daemons.add(daemon);
         return daemon;
     }

@@ -33,9 +33,14 @@ public record Launcher(Path dir, Map<String, String> variables) {
     }
 
     public Process start(Path log, String... arguments) {
+        return start(List.of(), log, arguments);
+    }
+
+    Process start(List<String> wrapper, Path log, String... arguments) {
+        ProcessBuilder builder = builder(arguments);
+        builder.command().addAll(0, wrapper);
         try {
-            return builder(arguments)
-                    .redirectErrorStream(true)
+            return builder.redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                     .start();
         } catch (IOException e) {

@@ -94,6 +94,29 @@ class IsolationIT {
         }
     }
 
+    /** Without that capability, as for an ordinary user, the kernel refuses to lower two sessions within 100 ms. */
+    @Test
+    void sessionsThatAnAppBeginsTogetherAreAllLoweredByAGuardWithoutPrivileges() throws IOException {
+        assumeTrue(Files.exists(Path.of("/proc/self/autogroup")), "this kernel does not schedule by session");
+        var probe = new Probe(dir);
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "sessions.test");
+            Daemon edge = cluster.edge("e");
+            boolean root = Files.getAttribute(dir, "unix:uid").equals(0);
+            List<String> wrapper = root ? List.of("setpriv", "--bounding-set=-sys_admin,-sys_nice") : List.of();
+            cluster.boxUnder(wrapper, "a", probe.boxFlags());
+            long app = edge.served("sessions.test").path("pid").asLong();
+            List<ProcessHandle> workers =
+                    ProcessHandle.of(app).orElseThrow().children().toList();
+            assertThat(workers).hasSize(5);
+
+            for (ProcessHandle worker : workers) {
+                Path session = Path.of("/proc/" + worker.pid() + "/autogroup");
+                await().atMost(PATIENCE).until(() -> !Files.readString(session).endsWith(" nice 0\n"));
+            }
+        }
+    }
+
     private static int environmentStatus(Daemon edge, long pid) {
         return edge.request("GET", "shop.test", "/environment/" + pid).statusCode();
     }
