@@ -143,9 +143,7 @@ def setUpModule() -> None:
         sed -i s/YOUR-POOL/main/ /etc/lamplighter/*.env
         useradd -m customer
     """)
-    # Making the start-up cache would take many minutes under emulation.
-    os.environ["LAMPLIGHTER_AOT"] = "off"
-    settings = BUCKET | {"LAMPLIGHTER_AOT": "off", "LAMPLIGHTER_JAVA_OPTS": "-XX:TieredStopAtLevel=1"}
+    settings = BUCKET | {"LAMPLIGHTER_JAVA_OPTS": "-XX:TieredStopAtLevel=1"}
     for role in ("box", "edge"):
         with Path(f"/etc/lamplighter/{role}.env").open("a") as file:
             file.writelines(f"{name}={value}\n" for name, value in settings.items())
