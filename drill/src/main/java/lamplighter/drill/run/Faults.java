@@ -1,5 +1,6 @@
 package lamplighter.drill.run;
 
+import lamplighter.drill.scenario.Scenario;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,10 @@ final class Faults {
     /** How many victims of one strike are asked what they serve: each such question costs the bucket reads. */
     private static final int MOST_ASKED = 3;
 
-    private final DrillContext stage;
+    /** Probes are load too. More than this would use up what room the edges have left. */
+private static final int PAIRS_PER_BOX_AT_PEAK = 30;
+
+private final DrillContext stage;
     private final AtomicInteger ids = new AtomicInteger();
 
     /** A recorded fault on one or more nodes. */
@@ -175,7 +179,9 @@ final class Faults {
         long hostnames = (long) VictimPicker.boxes(victims)
                 * stage.scenario().hostnames()
                 / stage.scenario().boxes();
-        return ProbeSample.oneIn(hostnames, stage.scenario().edges());
+        Scenario scenario = stage.scenario();
+int pairsPerBox = scenario.hostnames() / scenario.boxes() * scenario.edges();
+return Math.max(ProbeSample.oneIn(hostnames, scenario.edges()), scenario.traffic().shareOfPeak() > 0 ? pairsPerBox / PAIRS_PER_BOX_AT_PEAK : 1);
     }
 
     private Hit record(int index, Event event, List<Victim> victims, long at, int oneIn) {
