@@ -57,7 +57,11 @@ def _main() -> int:
             return 1
     elif not (directory / record.JOURNAL).exists():
         parser.error(f"{directory} holds no record")
-    return 0 if verdict.report(record.read(directory), sys.stdout) else 1
+    try:
+        return 0 if verdict.report(record.read(directory), sys.stdout) else 1
+    except record.DamagedError as error:
+        print(f"audit: the record is damaged: {error}", file=sys.stderr)
+        return 1
 
 
 if __name__ == "__main__":

@@ -1,7 +1,9 @@
 """A record on disk: the audit's own journal, the store's log and the apps' log."""
 
 import json
+import re
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any, get_args
@@ -11,6 +13,11 @@ from audit.entries import Activity, Entry, StaleWrite, Write
 JOURNAL = "journal.jsonl"
 STORE_LOG = "store.jsonl"
 APP_LOG = "apps.jsonl"
+APP_LINE_OPENING = '{"at": '
+
+
+class DamagedError(Exception):
+    """The record has lost something that a kill does not explain, so it cannot be judged."""
 
 
 class Journal:
@@ -39,7 +46,7 @@ def read(directory: Path) -> list[Entry]:
         elif line["outcome"] == "refused_generation":
             entries.append(StaleWrite(line["t"] / 1000, line["key"], line["client"]))
     if (directory / APP_LOG).exists():
-        entries += [Activity(**line) for line in _lines(directory / APP_LOG)]
+        entries += [Activity(**line) for line in _lines(directory / APP_LOG, opening=APP_LINE_OPENING)]
     return entries
 
 
@@ -55,8 +62,20 @@ def _write(line: dict[str, Any]) -> Write:
     )
 
 
-def _lines(path: Path) -> Iterator[dict[str, Any]]:
+def _lines(path: Path, opening: str | None = None) -> Iterator[dict[str, Any]]:
+    """A killed writer may leave half a line at the end.
+
+    In a log with many writers, whose lines all begin with `opening`, the next one's line then follows that half.
+    """
     with path.open() as file:
-        for line in file:
-            if line.endswith("\n"):  # A killed writer may leave half a line at the end.
-                yield json.loads(line)
+        for number, line in enumerate(file, 1):
+            if not line.endswith("\n"):
+                return
+            *torn, last = re.split(f"(?={re.escape(opening)})", line) if opening else [line]
+            for piece in torn:
+                with suppress(json.JSONDecodeError):  # It may lack only its newline.
+                    yield json.loads(piece)
+            try:
+                yield json.loads(last)
+            except json.JSONDecodeError as error:
+                raise DamagedError(f"{path}, line {number}: {error.msg}") from error

@@ -18,9 +18,9 @@ final class Traffic implements AutoCloseable {
     private static final long LONGEST_WARM_UP = 60 * Time.SECOND;
     private static final long COOLING_STEP = 3 * Time.SECOND;
     private static final double ROOMY = 0.7;
-    
-/** Above a round trip to a distant edge and on to a distant box. */
-private static final long SLOW = 250 * Time.MILLISECOND;
+
+    /** Above a round trip to a distant edge and on to a distant box. */
+    private static final long SLOW = 250 * Time.MILLISECOND;
 
     private final Senders senders;
     private final Scenario.Traffic shape;

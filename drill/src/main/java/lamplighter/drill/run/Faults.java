@@ -1,6 +1,5 @@
 package lamplighter.drill.run;
 
-import lamplighter.drill.scenario.Scenario;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import lamplighter.drill.record.ProbeSample;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Action;
 import lamplighter.drill.scenario.Role;
+import lamplighter.drill.scenario.Scenario;
 import lamplighter.drill.scenario.Scenario.Event;
 
 /** Makes each kind of fault, records it, sets the probes going, and takes it away again when its time is up. */
@@ -25,9 +25,9 @@ final class Faults {
     private static final int MOST_ASKED = 3;
 
     /** Probes are load too. More than this would use up what room the edges have left. */
-private static final int PAIRS_PER_BOX_AT_PEAK = 30;
+    private static final int PAIRS_PER_BOX_AT_PEAK = 30;
 
-private final DrillContext stage;
+    private final DrillContext stage;
     private final AtomicInteger ids = new AtomicInteger();
 
     /** A recorded fault on one or more nodes. */
@@ -180,8 +180,10 @@ private final DrillContext stage;
                 * stage.scenario().hostnames()
                 / stage.scenario().boxes();
         Scenario scenario = stage.scenario();
-int pairsPerBox = scenario.hostnames() / scenario.boxes() * scenario.edges();
-return Math.max(ProbeSample.oneIn(hostnames, scenario.edges()), scenario.traffic().shareOfPeak() > 0 ? pairsPerBox / PAIRS_PER_BOX_AT_PEAK : 1);
+        int pairsPerBox = scenario.hostnames() / scenario.boxes() * scenario.edges();
+        return Math.max(
+                ProbeSample.oneIn(hostnames, scenario.edges()),
+                scenario.traffic().shareOfPeak() > 0 ? pairsPerBox / PAIRS_PER_BOX_AT_PEAK : 1);
     }
 
     private Hit record(int index, Event event, List<Victim> victims, long at, int oneIn) {
