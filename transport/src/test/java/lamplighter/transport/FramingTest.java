@@ -1,5 +1,6 @@
 package lamplighter.transport;
 
+import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static lamplighter.transport.RelayTest.GET;
 import static lamplighter.transport.RelayTest.KEPT;
@@ -77,6 +78,8 @@ class FramingTest {
             visitor.sendExactly(sent.substring(0, cut))
                     .sendExactly(sent.substring(cut) + JUNK)
                     .rest();
+        } catch (SocketException _) {
+            // It sent more after a request that it had called its last.
         }
         try (var bystander = chain.client()) {
             assertThat(bystander.send(GET).read().status()).as(about).isEqualTo(200);

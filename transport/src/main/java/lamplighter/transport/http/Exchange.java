@@ -44,6 +44,7 @@ public final class Exchange {
     private final Upload upload;
     private final Reply reply;
     private final boolean upgrade;
+    private final boolean saidLast;
     private final @Nullable Envelope envelope;
     private final @Nullable WebSocketFrames clientsFrames;
     private final boolean appContinues;
@@ -68,6 +69,7 @@ public final class Exchange {
         upgrade = Headers.upgradesToWebSocket(request.headers())
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && upload.isEmpty();
+        saidLast = !HttpUtil.isKeepAlive(request) && upload.isEmpty() && !upgrade;
         clientsFrames = upgrade ? new WebSocketFrames() : null;
         appContinues = owesContinue && loop.isOnBox() && request.headers().contains(CLIENT_EXPECTS);
         envelope = loop.isOnBox() ? Envelope.of(request.headers()) : null;
@@ -412,7 +414,7 @@ public final class Exchange {
             inbound.lingerForUpload();
         }
         end();
-        inbound.replied(keepAlive);
+        inbound.replied(keepAlive, saidLast);
     }
 
     void end() {

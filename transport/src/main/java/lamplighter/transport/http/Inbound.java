@@ -156,11 +156,14 @@ final class Inbound extends Connection {
         loop.date(reply);
     }
 
-    void replied(boolean keepAlive) {
+    /** @param saidLast the client said that it would send nothing more */
+    void replied(boolean keepAlive, boolean saidLast) {
         exchange = null;
         headRequest = false;
         idleSince = System.nanoTime();
-        if (!keepAlive) {
+        if (saidLast && backlog.isEmpty() && !decoder.isWithinHead()) {
+            closeWhenFlushed();
+        } else if (!keepAlive) {
             closeGently();
         }
         advance();
@@ -201,6 +204,13 @@ final class Inbound extends Connection {
         date(response.headers());
         write(response);
         closeGently();
+    }
+
+    /** With no input to come there is no reset to fear, and lingering would cost a wake-up and three system calls. */
+    private void closeWhenFlushed() {
+        closing = true;
+        stopTakingRequests();
+        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> Sockets.closeNow(channel));
     }
 
     private void closeGently() {
