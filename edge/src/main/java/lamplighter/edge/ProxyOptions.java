@@ -1,7 +1,7 @@
 package lamplighter.edge;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import static lamplighter.transport.http.Limits.percentOfDescriptors;
+
 import java.time.Duration;
 import lamplighter.edge.proxy.TrustedProxies;
 import lamplighter.node.Durations;
@@ -132,13 +132,6 @@ final class ProxyOptions {
     /** Beyond three for each client, more connections to boxes would only be idle ones. */
     private int sockets() {
         return Math.clamp(Math.min(percentOfDescriptors(RELAY_PERCENT), 3L * connections()), 1, Integer.MAX_VALUE);
-    }
-
-    private static long percentOfDescriptors(int percent) {
-        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                ? Math.min(unix.getMaxFileDescriptorCount(), Integer.MAX_VALUE)
-                : Integer.MAX_VALUE;
-        return descriptors * percent / 100;
     }
 
     static final class Networks extends Parsing<TrustedProxies> {

@@ -1,6 +1,5 @@
 package lamplighter.transport;
 
-import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static lamplighter.transport.RelayTest.GET;
 import static lamplighter.transport.RelayTest.KEPT;
@@ -15,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,11 +128,11 @@ class FramingTest {
                         .toList());
     }
 
-    /** Expect is added and removed on the way. */
+    /** Expect and the framing are rewritten on the way. */
     private static String describe(String method, String target, List<String> fields) {
         return method + " " + target + " "
                 + fields.stream()
-                        .filter(field -> !field.startsWith("expect: "))
+                        .filter(field -> !field.matches("(expect|content-length|transfer-encoding): .*"))
                         .sorted()
                         .toList();
     }

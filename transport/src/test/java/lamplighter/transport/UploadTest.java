@@ -50,10 +50,26 @@ class UploadTest {
     }
 
     @Test
-    void anExpectationOfTheEdgesOwnStaysHiddenFromAppAndClient() throws IOException {
-        try (var client = chain.client().send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n1\na\n0\n\n");
+    void aShortChunkedBodyArrivesWithItsLength() throws IOException {
+        try (var client = chain.client()
+                        .send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n1\na\n2\nbc\n0\n\n");
                 var app = chain.accept()) {
-            assertThat(app.read().headers()).doesNotContainKey("Expect");
+            var seen = app.read();
+            assertThat(seen.headers()).containsOnlyKeys("Host", "Via", "Content-Length");
+            assertThat(seen.body()).isEqualTo("abc");
+            app.send(OK);
+            assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void anExpectationOfTheEdgesOwnStaysHiddenFromAppAndClient() throws IOException {
+        try (var client = chain.client().send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n1\na\n");
+                var app = chain.accept()) {
+            var seen = app.head();
+            assertThat(seen.headers()).containsOnlyKeys("Host", "Via", "Transfer-Encoding");
+            client.send("0\n\n");
+            assertThat(app.body(seen)).isEqualTo("a");
             app.send(OK);
             assertThat(client.read().status()).isEqualTo(200);
         }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     private static final int AGE_PER_PATIENCE = 16;
     private static final Duration MOST_PATIENCE = Duration.ofMillis(500);
+    /** How long the end of a chunked body is awaited, so that it can go on with its length. */
+    private static final Duration GATHERING = Duration.ofMillis(50);
 
     private enum State {
         CONNECTING,
@@ -37,6 +39,7 @@ final class Attempt {
 
     private final Exchange exchange;
     private final Upload upload;
+    private final Expectation expectation;
     private final Reply reply;
     private final Loop loop;
     private final Upstream upstream;
@@ -45,12 +48,22 @@ final class Attempt {
 
     private @Nullable Outbound outbound;
     private String refusal = "";
+    private @Nullable WebSocketFrames clientsFrames;
+    private boolean borrowed;
     private boolean reusable;
     private boolean resetEndsReply;
 
-    Attempt(Exchange exchange, Upload upload, Reply reply, Loop loop, Upstream upstream, long now) {
+    Attempt(
+            Exchange exchange,
+            Upload upload,
+            Expectation expectation,
+            Reply reply,
+            Loop loop,
+            Upstream upstream,
+            long now) {
         this.exchange = exchange;
         this.upload = upload;
+        this.expectation = expectation;
         this.reply = reply;
         this.loop = loop;
         this.upstream = upstream;
@@ -59,13 +72,28 @@ final class Attempt {
     }
 
     void start() {
-        loop.acquirer().borrow(this);
+        if (upstream.isBox() && upload.mayEndSoon() && !expectation.isOpen()) {
+            loop.after(GATHERING.toNanos(), this::borrow);
+        } else {
+            borrow();
+        }
+    }
+
+    /** Asks for a connection, unless it has. */
+    void borrow() {
+        if (!borrowed && state == State.CONNECTING) {
+            borrowed = true;
+            loop.acquirer().borrow(this);
+        }
     }
 
     void send(Outbound connection) {
         state = State.SENT;
         outbound = connection;
         connection.lendTo(this, exchange.request().method().equals(HttpMethod.HEAD));
+        if (upstream.isBox()) {
+            expectation.writeForBox(upload.isSmall());
+        }
         upload.sendTo(connection);
         exchange.sent();
     }
@@ -145,6 +173,7 @@ final class Attempt {
         }
         if (switching) {
             state = State.TUNNEL;
+            clientsFrames = new WebSocketFrames();
             upload.commit();
             if (outbound != null) {
                 outbound.becomeTunnel();
@@ -198,10 +227,19 @@ final class Attempt {
 
     /** Takes ownership of bytes that the client sent into the tunnel. */
     void tunnel(ByteBuf bytes) {
-        if (outbound != null && !outbound.isBroken()) {
+        if (outbound != null && !outbound.isBroken() && clientsFrames != null) {
+            clientsFrames.follow(bytes, false);
             outbound.write(bytes);
         } else {
             bytes.release();
+        }
+    }
+
+    /** Tells the app that its client has gone, unless a frame of the client's is half sent. */
+    void closeWebSocket() {
+        if (clientsFrames != null && clientsFrames.canClose()) {
+            tunnel(WebSocketFrames.closeForApp());
+            flush();
         }
     }
 

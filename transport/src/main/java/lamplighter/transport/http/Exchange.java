@@ -1,7 +1,5 @@
 package lamplighter.transport.http;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
-import static io.netty.handler.codec.http.HttpHeaderNames.VIA;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
@@ -12,7 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -20,9 +17,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +25,6 @@ import org.jspecify.annotations.Nullable;
  * but {@link #eventLoop} on that event loop. Once the exchange has ended, the calls that act on it do nothing.
  */
 public final class Exchange {
-    /** From an edge to a box: the expectation is the client's own, so it is the app's to answer. */
-    private static final AsciiString CLIENT_EXPECTS = AsciiString.cached("lamplighter-client-expects");
-    /** An HTTP/1.0 server never asks for the body, and a client may wait for ever. */
-    private static final Duration CONTINUE_TIMEOUT = Duration.ofSeconds(1);
-
-    private static final AsciiString VIA_1_0 = AsciiString.cached("1.0 lamplighter");
-    private static final AsciiString VIA_1_1 = AsciiString.cached("1.1 lamplighter");
-
     private final Inbound inbound;
     private final Loop loop;
     private final HttpRequest request;
@@ -46,11 +33,9 @@ public final class Exchange {
     private final boolean upgrade;
     private final boolean saidLast;
     private final @Nullable Envelope envelope;
-    private final @Nullable WebSocketFrames clientsFrames;
-    private final boolean appContinues;
+    private final Expectation expectation;
     private String app;
     private Shares.@Nullable Place place;
-    private boolean owesContinue;
     private boolean wasLost;
     private boolean awaitsTurn;
     private Observer observer = Observer.NONE;
@@ -65,27 +50,14 @@ public final class Exchange {
         this.request = request;
         upload = new Upload(request);
         reply = new Reply(this, inbound, request);
-        owesContinue = HttpUtil.is100ContinueExpected(request);
+        expectation = new Expectation(request, loop.isOnBox());
         upgrade = Headers.upgradesToWebSocket(request.headers())
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && upload.isEmpty();
         saidLast = !HttpUtil.isKeepAlive(request) && upload.isEmpty() && !upgrade;
-        clientsFrames = upgrade ? new WebSocketFrames() : null;
-        appContinues = owesContinue && loop.isOnBox() && request.headers().contains(CLIENT_EXPECTS);
         envelope = loop.isOnBox() ? Envelope.of(request.headers()) : null;
         app = envelope == null ? "" : envelope.app();
-        Headers.dropHopByHop(request.headers());
-        Headers.dropOursFromRequest(request.headers());
-        if (!appContinues) {
-            request.headers().remove(EXPECT);
-        }
-        if (!loop.isOnBox()) {
-            request.headers().add(VIA, request.protocolVersion().equals(HttpVersion.HTTP_1_0) ? VIA_1_0 : VIA_1_1);
-        }
-        request.setProtocolVersion(HttpVersion.HTTP_1_1);
-        if (upgrade) {
-            Headers.upgradeToWebSocket(request.headers());
-        }
+        Headers.prepareForNextHop(request, upgrade, !loop.isOnBox());
     }
 
     /** The head, without hop-by-hop or Lamplighter-* headers. Changes made before forwarding are sent on. */
@@ -160,15 +132,8 @@ public final class Exchange {
         if (attempt != null || (wasLost && !isRepeatable())) {
             throw new IllegalStateException("a request that may have reached an app is never sent again");
         }
-        // A body too large to keep waits for the box's 100, which says that it will not be refused.
-        if (upstream.isBox() && (owesContinue || !upload.isSmall())) {
-            request.headers().set(EXPECT, HttpHeaderValues.CONTINUE);
-            if (owesContinue) {
-                request.headers().setInt(CLIENT_EXPECTS, 1);
-            }
-        }
         progressed();
-        attempt = new Attempt(this, upload, reply, loop, upstream, progressedAt);
+        attempt = new Attempt(this, upload, expectation, reply, loop, upstream, progressedAt);
         attempt.start();
     }
 
@@ -206,9 +171,8 @@ public final class Exchange {
     }
 
     void closeAppsWebSocket() {
-        if (attempt != null && clientsFrames != null && clientsFrames.canClose()) {
-            attempt.tunnel(WebSocketFrames.closeForApp());
-            attempt.flush();
+        if (attempt != null) {
+            attempt.closeWebSocket();
         }
     }
 
@@ -244,15 +208,17 @@ public final class Exchange {
         if (!last) {
             moved(bytes);
         }
-        if (appContinues && owesContinue && upload.isCommitted()) {
+        if (attempt != null && !upload.mayEndSoon()) {
+            attempt.borrow();
+        }
+        if (expectation.awaitsApp() && upload.isCommitted()) {
             askForBody(); // The client has stopped waiting, and the edge holds the rest back until it hears.
         }
     }
 
     void receivedInTunnel(ByteBuf bytes) {
         progressed();
-        if (attempt != null && clientsFrames != null) {
-            clientsFrames.follow(bytes, false);
+        if (attempt != null) {
             moved(bytes.readableBytes());
             attempt.tunnel(bytes);
         } else {
@@ -275,8 +241,8 @@ public final class Exchange {
     void sent() {
         if (attempt != null && !attempt.upstream().isBox()) {
             upload.commit();
-            if (appContinues && upload.receivedBytes() == 0) {
-                loop.after(CONTINUE_TIMEOUT.toNanos(), this::askForBody);
+            if (expectation.awaitsApp() && upload.receivedBytes() == 0) {
+                loop.after(Expectation.APP_TIMEOUT.toNanos(), this::askForBody);
             } else {
                 askForBody();
             }
@@ -286,8 +252,8 @@ public final class Exchange {
 
     /** An app has the request and wants the rest of the body. */
     void askForBody() {
-        if (owesContinue && !reply.hasBegun()) {
-            owesContinue = false;
+        if (expectation.isOpen() && !reply.hasBegun()) {
+            expectation.answered();
             reply.sendUnchecked(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
         updateFlow();
@@ -361,7 +327,7 @@ public final class Exchange {
     void checkTimeouts(long now) {
         long still = now - progressedAt;
         Limits limits = loop.limits();
-        boolean clientsTurn = !upload.hasEnded() && upload.hasRoom() && !owesContinue;
+        boolean clientsTurn = !upload.hasEnded() && upload.hasRoom() && !expectation.isOpen();
         if (!inbound.channel().isWritable() || (clientsTurn && !reply.hasBegun())) {
             if (still > limits.stall().toNanos()) {
                 reply.closeAfterwards();
@@ -406,7 +372,7 @@ public final class Exchange {
 
     /** Whether the connection will reach the next request soon, if this one is answered now. */
     boolean requestCanFinish() {
-        return upload.hasEnded() || (upload.isSmall() && !owesContinue);
+        return upload.hasEnded() || (upload.isSmall() && !expectation.isOpen());
     }
 
     void finished(boolean keepAlive) {

@@ -8,11 +8,14 @@ import static io.netty.handler.codec.http.HttpHeaderNames.PROXY_AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.TE;
 import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static io.netty.handler.codec.http.HttpHeaderNames.VIA;
 import static io.netty.handler.codec.http.HttpHeaderValues.CHUNKED;
 import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
 import static io.netty.handler.codec.http.HttpHeaderValues.WEBSOCKET;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +36,8 @@ public final class Headers {
             PROXY_AUTHORIZATION,
             AsciiString.cached("proxy-connection"));
 
+    private static final AsciiString VIA_1_0 = AsciiString.cached("1.0 lamplighter");
+    private static final AsciiString VIA_1_1 = AsciiString.cached("1.1 lamplighter");
     private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=([0-9]{1,9})");
 
     private Headers() {}
@@ -60,13 +65,22 @@ public final class Headers {
         dropIf(headers, name -> startsWith(name, "lamplighter-"));
     }
 
-    /** Also removes what a CGI-style server could take for the framing: names spelt with '_' for '-'. */
-    static void dropOursFromRequest(HttpHeaders headers) {
+    /** Drops what stops here, and what a CGI-style server could take for the framing: names with '_' for '-'. */
+    static void prepareForNextHop(HttpRequest request, boolean upgrade, boolean fromClient) {
+        HttpHeaders headers = request.headers();
+        dropHopByHop(headers);
         dropIf(
                 headers,
                 name -> startsWith(name, "lamplighter-")
                         || isMisspelling(name, CONTENT_LENGTH)
                         || isMisspelling(name, TRANSFER_ENCODING));
+        if (fromClient) {
+            headers.add(VIA, request.protocolVersion().equals(HttpVersion.HTTP_1_0) ? VIA_1_0 : VIA_1_1);
+        }
+        request.setProtocolVersion(HttpVersion.HTTP_1_1);
+        if (upgrade) {
+            upgradeToWebSocket(headers);
+        }
     }
 
     private static boolean isMisspelling(CharSequence name, AsciiString proper) {

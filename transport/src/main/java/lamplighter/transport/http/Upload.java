@@ -27,7 +27,7 @@ final class Upload {
     private final boolean chunked;
     private final long statedBytes;
     private final int keptBytes;
-    private final boolean small;
+    private boolean small;
     private @Nullable ByteBuf kept;
     private @Nullable Outbound sink;
     private boolean committed;
@@ -69,6 +69,10 @@ final class Upload {
         }
         if (sink != null && last) {
             sink.write(LastHttpContent.EMPTY_LAST_CONTENT);
+        } else if (last && chunked && !committed) {
+            // Python's own server and uWSGI give an app no chunked body, so a length is stated wherever it is known.
+            head.headers().remove(TRANSFER_ENCODING).set(CONTENT_LENGTH, receivedBytes);
+            small = true;
         }
     }
 
@@ -109,6 +113,11 @@ final class Upload {
     /** Whether all of the body is sure to fit in the copy. */
     boolean isSmall() {
         return small;
+    }
+
+    /** Whether this is a chunked body that may still end within the copy. */
+    boolean mayEndSoon() {
+        return chunked && !ended && receivedBytes <= keptBytes;
     }
 
     boolean isEmpty() {
