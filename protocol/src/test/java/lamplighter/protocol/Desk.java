@@ -1,5 +1,8 @@
 package lamplighter.protocol;
 
+import lamplighter.protocol.membership.AppLoad;
+import java.util.ArrayList;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +36,13 @@ public final class Desk {
     public final Bench bench;
     public final Context context;
     public final HostChanges changes;
+
+
+    /** The apps that boxes have restarted, each of which takes two seconds. */
+    public final List<String> restarted = new ArrayList<>();
+
+    /** What each box reports of its apps. */
+    public final Map<String, List<AppLoad>> loads = new TreeMap<>();
 
     private final Map<String, Box> boxes = new TreeMap<>();
     private final Map<String, Bench.Machine> machines = new TreeMap<>();
@@ -100,7 +110,7 @@ public final class Desk {
         for (String name : names) {
             Bench.Machine machine = bench.machine(name);
             var box =
-                    new Box(machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps());
+                    new Box(machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps(name));
             machines.put(name, machine);
             boxes.put(name, box);
             box.start();
@@ -155,7 +165,32 @@ public final class Desk {
         return state == null ? null : new String(state, UTF_8);
     }
 
-    private static final class NoApps implements Apps {
+    private final class NoApps implements Apps {
+        private final String box;
+
+        NoApps(String box) {
+            this.box = box;
+        }
+
+        @Override
+        public void restart(Tenure tenure, String app, Runnable done) {
+            context.after(Duration.ofSeconds(2), () -> {
+                restarted.add(app);
+                done.run();
+            });
+        }
+
+        @Override
+        public List<AppLoad> load() {
+            return loads.getOrDefault(box, List.of());
+        }
+
+        /** A box with a load has streams open, which only an urgent move may cut. */
+        @Override
+        public void awaitQuiet(Tenure tenure, boolean urgent, Consumer<Boolean> quiet) {
+            quiet.accept(urgent);
+        }
+
         @Override
         public void leaseExtended(String incarnation, LocalTick until) {}
 
@@ -182,7 +217,7 @@ public final class Desk {
 
         @Override
         public boolean isBusy(int slot) {
-            return false;
+            return loads.containsKey(box);
         }
     }
 }

@@ -4,7 +4,7 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "apps",
-        description = "Shows and deletes apps.",
+        description = "Shows, restarts, moves and deletes apps, and finds the busiest.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {ShowAppCommand.class, DeleteAppCommand.class})
+        subcommands = {ShowAppCommand.class, TopAppsCommand.class, RestartAppCommand.class, MoveAppCommand.class, DeleteAppCommand.class})
 public final class AppsCommand {}

@@ -91,7 +91,7 @@ final class HostsFile {
     }
 
     private void readRow(List<String> cells, long line) {
-        if (cells.isEmpty() || isRemark(cells) || cells.equals(layout.header())) {
+        if (cells.isEmpty() || isRemark(cells) || (line == 1 && cells.equals(List.of("sep="))) || cells.equals(layout.header())) {
             return;
         }
         if (layout.header().isEmpty() && cells.size() > 1) {
@@ -103,7 +103,11 @@ final class HostsFile {
         String written = cell(cells, hostnameColumn);
         String app = cell(cells, appColumn);
         if (written.isEmpty()) {
-            throw new IllegalArgumentException("the hostname is missing");
+            throw new IllegalArgumentException("the hostname is missing; remove the line if it is a total or a note");
+        }
+        if (layout.header().isEmpty() && seen.isEmpty() && written.contains(" ")) {
+            throw new IllegalArgumentException(
+                    "it has a space, as a title does; start it with #, or put the header hostname below it");
         }
         String hostname = Hostname.normalise(written);
         // "Domains" and "Total,3" are valid names, but far more often a title or a footer. An export passes.

@@ -47,6 +47,7 @@ class HostsFileTest {
                 "a.example\nb.example",
                 "\uFEFFa.example\r\n\r\n B.example. \r\n",
                 "# ours\n\"a.example\"\nb.example\n",
+                "sep=;\na.example\nb.example\n",
                 "a.example;;\nb.example;;\n",
                 "Our domains\nHostname\na.example\nb.example\n",
                 "hostname\na.example\nhostname\nb.example\n"
@@ -98,6 +99,11 @@ class HostsFileTest {
             assertThat(Hostname.normalise(assignment.hostname())).isEqualTo(assignment.hostname());
             assertThat(AppName.isValid(assignment.appOrDefault())).isTrue();
         });
+    }
+
+    @Test
+    void aTitleAboveAPlainListIsNamedAsOne() {
+        assertProblem("Our domains\na.example\n", "line 1: it has a space, as a title does");
     }
 
     @Provide

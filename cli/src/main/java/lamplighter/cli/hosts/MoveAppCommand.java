@@ -1,0 +1,50 @@
+package lamplighter.cli.hosts;
+
+import lamplighter.protocol.operator.apps.AppMove;
+import picocli.CommandLine.Command;
+import lamplighter.cli.common.Converters;
+import java.time.Duration;
+import lamplighter.node.Durations;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import lamplighter.cli.common.ReportingCommand;
+
+@Command(
+        name = "move",
+        description = {
+            "Hands an app to another box, and waits until that box owns it.",
+            "The apps that share its slot go with it. It is not pinned there: a failure or a drain moves it as any other."
+        },
+        footer = "%nExample:%n  lamplighter apps move shop --to box-17")
+final class MoveAppCommand extends ReportingCommand {
+    @Parameters(paramLabel = "APP", converter = Converters.App.class, description = "The app's name.")
+    private String app;
+
+    @Option(
+            names = "--to",
+            paramLabel = "BOX",
+            converter = Converters.Box.class,
+            description = "Where it goes (default: the serving box with the fewest requests for its weight).")
+    private @Nullable String to;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "D",
+            defaultValue = "2m",
+            converter = Durations.Converter.class,
+            description = "How long to wait for it (default: ${DEFAULT-VALUE}).")
+    private Duration timeout;
+
+    @Override
+    protected int run() {
+        AppMove.Result move = await(context -> AppMove.run(context, app, to, timeout, progress()));
+        report(
+                object().put("app", app).put("slot", move.slot()).put("from", move.from()).put("to", move.to()),
+                move.to().equals(move.from())
+                        ? "%s is already on %s.".formatted(app, move.to())
+                        : "Moved %s, with the rest of slot %d, %sto %s."
+                                .formatted(app, move.slot(), move.from() == null ? "" : "from " + move.from() + " ", move.to()));
+        return 0;
+    }
+}

@@ -1,0 +1,41 @@
+package lamplighter.cli.hosts;
+
+import lamplighter.protocol.operator.apps.AppRestart;
+import picocli.CommandLine.Command;
+import lamplighter.cli.common.Converters;
+import java.time.Duration;
+import lamplighter.node.Durations;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import lamplighter.cli.common.ReportingCommand;
+
+@Command(
+        name = "restart",
+        description = {
+            "Stops one app, so that its next request starts its current code.",
+            "Its requests in flight finish, and new ones wait. Other apps, also those of its slot, keep running."
+        },
+        footer = "%nExample:%n  lamplighter apps restart shop")
+final class RestartAppCommand extends ReportingCommand {
+    @Parameters(paramLabel = "APP", converter = Converters.App.class, description = "The app's name.")
+    private String app;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "D",
+            defaultValue = "2m",
+            converter = Durations.Converter.class,
+            description = "How long to wait for it (default: ${DEFAULT-VALUE}).")
+    private Duration timeout;
+
+    @Override
+    protected int run() {
+        String box = await(context -> AppRestart.run(context, app, timeout)).orElse(null);
+        report(
+                object().put("app", app).put("box", box),
+                box == null
+                        ? app + " has no owner just now, so nothing runs. It starts afresh on its next box."
+                        : "Restarted %s on %s: no earlier run of it serves.".formatted(app, box));
+        return 0;
+    }
+}

@@ -1,0 +1,74 @@
+package lamplighter.protocol.operator.apps;
+
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.cluster.Cluster;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.Context;
+import java.time.Duration;
+import lamplighter.protocol.calls.Futures;
+import java.util.List;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.operator.OperatorException;
+import java.util.Optional;
+import lamplighter.protocol.operator.Orders;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.time.Spans;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/**
+ * Ends one app's run, so that its next request starts its current code. The slot keeps its owner and its generation, and
+ * its other apps keep running.
+ *
+ * <p>The request is a field of the binding. It goes when the owner has carried it out, or with the next claim, which no
+ * earlier run outlives either.
+ */
+public final class AppRestart {
+    private final Session session;
+    private final LiveApp app;
+
+    private AppRestart(Session session, LiveApp app) {
+        this.session = session;
+        this.app = app;
+    }
+
+    /** Completes once no run from before this call can serve, with the box that ran it, if the app had an owner. */
+    public static CompletableFuture<Optional<String>> run(Context context, String app, Duration limit) {
+        return Session.once(
+                context, session -> LiveApp.find(session, app).thenCompose(found -> new AppRestart(session, found).run(limit)));
+    }
+
+    private CompletableFuture<Optional<String>> run(Duration limit) {
+        return app.read(session).thenCompose(placed -> {
+            Member owner = placed.owner();
+            if (owner == null) {
+                return completedFuture(Optional.empty());
+            }
+            // It would drop the request with its next commit, which looks just like an answer.
+            if (Cluster.isOldRelease(owner.profile().version())) {
+                throw new OperatorException(
+                        OperatorException.Kind.CONFLICT,
+                        "%s runs release %s, which cannot restart one app; upgrade it, or use 'lamplighter apps move %s'"
+                                .formatted(owner.box(), owner.profile().version(), app.name()));
+            }
+            Binding asked = placed.binding().restarting(app.name(), session.context().uniqueId());
+            return Futures.write(session.context(), asked.replacing(placed.stored().tag()))
+                    .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed
+                            ? await(owner, limit).thenApply(_ -> Optional.of(owner.box()))
+                            : run(limit));
+        });
+    }
+
+    private CompletableFuture<Void> await(Member owner, Duration limit) {
+        return new Orders(session, Progress.NONE)
+                .touch(List.of(app.slot()))
+                .thenCompose(_ -> session.await(
+                        limit,
+                        () -> "%s has not restarted %s within %s, but still will; see 'lamplighter apps show %s'"
+                                .formatted(owner.box(), app.name(), Spans.text(limit), app.name()),
+                        () -> app.read(session)
+                                .thenApply(placed -> placed.owner() == null
+                                        || !placed.binding().restarts().containsKey(app.name()))));
+    }
+}
