@@ -140,10 +140,13 @@ means a collection about hourly, and every five hours at a million hostnames (ar
 Measured once: two edges collected 120,000 tombstones beside 40,000 hostnames in 1,024 slots, by themselves. None of 9,160 requests
 to the demo app failed, the slowest took 0.18 s, and the slowest `PUT` of a hostname 3.6 s.
 
+Collection once forgot an app that had no hostname and no committed state. That took "no state in the bucket" for "no data", but
+most apps keep theirs elsewhere under their name, which a new customer could then get. Now only `apps delete` frees a name. Collection
+also wrote an object for every unopened slot, for the sake of the first release; a row in such a slot now gets the floor itself.
+
 ## What is left
 
 - Each commit that adds a name under a live wildcard hands the wildcard's slot over, even if no request ever named it. A generation is
   a slot's, so nothing smaller can be fenced.
-- With `slots` above 16,384, a slot opened after a collection is protected only by the writer's floor, which the first release does not set.
-- The last 512 to 2,048 rows may exist only in the head. If that object alone is destroyed, they have to be imported again.
+- An app that has no hostname keeps its rows until it is deleted, so churn without `apps delete` grows the catalog.
 - The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.

@@ -24,9 +24,10 @@ final class LawfulHandover extends Checker {
         Owner from = before.owner();
         Owner to = after.owner();
         if (Objects.equals(from, to) && after.generation() == before.generation()) {
-            // A commit whose fate an operator's order has hidden is rightly written again.
+            // A commit whose fate an operator's write has hidden is rightly written again, and a restart is answered.
             if (from != null
                     && before.order() == null
+                    && before.restarts().isEmpty()
                     && isFrom(writer, from)
                     && CommitsKept.sameStates(before, after)) {
                 throw broken("%s rewrote slot %d and changed nothing: a renewal".formatted(writer, before.slot()));

@@ -27,6 +27,8 @@ public enum OperatorAct implements Fault {
     REMAP,
     /** And often the app is made again. */
     DELETE_APP,
+    RESTART_APP,
+    MOVE_APP,
     /** A hostname loses its app, its tombstones are collected, and it comes back in another slot. */
     COLLECT,
     /** A wildcard over every hostname comes, moves or goes, and a name passes to it and back. */
@@ -79,6 +81,9 @@ public enum OperatorAct implements Fault {
                 schedule.during(
                         random.seconds(0.1, 60), () -> assign(schedule, app, random.nextBoolean() ? app : null));
             }
+            case RESTART_APP -> meddle(schedule, operator.restartApp(contested(schedule)));
+            case MOVE_APP ->
+                meddle(schedule, operator.moveApp(contested(schedule), random.nextBoolean() ? schedule.box().name() : null));
             case COLLECT -> {
                 String hostname = contested(schedule);
                 Command removal =

@@ -1,5 +1,8 @@
 package lamplighter.simulator.fleet;
 
+import lamplighter.protocol.operator.apps.AppMove;
+import lamplighter.protocol.operator.apps.AppRestart;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +52,14 @@ public final class Operator {
     public Command deleteApp(String app) {
         fleet.observer().deleting(app);
         return changeHosts("apps delete " + app, hosts -> hosts.deleteApp(app));
+    }
+
+    public Command restartApp(String app) {
+        return run("apps restart " + app, context -> AppRestart.run(context, app, DRAIN_LIMIT));
+    }
+
+    public Command moveApp(String app, @Nullable String to) {
+        return run("apps move " + app + " to " + to, context -> AppMove.run(context, app, to, DRAIN_LIMIT, Progress.NONE));
     }
 
     public Command set(String setting, UnaryOperator<Settings> change) {
