@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * overlap and reorder, and the seed decides how.
  */
 public final class Bench {
+    /** As in the stand-in store. */
+    private static final int LARGEST_OBJECT = 16 << 20;
+
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
     private record Task(long at, long order, Runnable work) {}
@@ -110,6 +113,9 @@ public final class Bench {
         @Override
         public void put(Write write, Consumer<PutResult> reply) {
             call("put", write.key(), reply, reply::accept, () -> {
+                if (write.body().length > LARGEST_OBJECT) {
+                    return new Failure(Failure.Kind.REJECTED, "400 EntityTooLarge");
+                }
                 Stored stored = objects.get(write.key());
                 return Objects.equals(stored == null ? null : stored.tag(), write.replaces())
                         ? new PutResult.Applied(store(write.key(), write.body()), storeTime())

@@ -1,16 +1,15 @@
 package lamplighter.protocol;
 
-import lamplighter.protocol.membership.AppLoad;
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import lamplighter.protocol.box.Box;
 import lamplighter.protocol.box.Gate;
@@ -19,6 +18,7 @@ import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -36,7 +36,6 @@ public final class Desk {
     public final Bench bench;
     public final Context context;
     public final HostChanges changes;
-
 
     /** The apps that boxes have restarted, each of which takes two seconds. */
     public final List<String> restarted = new ArrayList<>();
@@ -109,8 +108,8 @@ public final class Desk {
     public void startBoxesOf(String release, String... names) {
         for (String name : names) {
             Bench.Machine machine = bench.machine(name);
-            var box =
-                    new Box(machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps(name));
+            var box = new Box(
+                    machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps(name));
             machines.put(name, machine);
             boxes.put(name, box);
             box.start();

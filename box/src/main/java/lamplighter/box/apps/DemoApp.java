@@ -82,6 +82,7 @@ public final class DemoApp implements App {
                     switch (outcome) {
                         case SAVED -> answer(request, count);
                         case FENCED -> request.fail(BAD_GATEWAY, "the box no longer owns the app");
+                        case FULL -> request.fail(BAD_GATEWAY, "its slot has no room for its count");
                         case UNKNOWN -> request.fail(GATEWAY_TIMEOUT, "its count is not known to be saved");
                     }
                 }));

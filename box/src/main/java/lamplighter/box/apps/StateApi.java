@@ -191,6 +191,7 @@ public final class StateApi {
                                 HttpResponseStatus status = switch (outcome) {
                                     case SAVED -> NO_CONTENT;
                                     case FENCED -> CONFLICT;
+                                    case FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
                                     case UNKNOWN -> SERVICE_UNAVAILABLE;
                                 };
                                 answer(context, status, NOTHING);

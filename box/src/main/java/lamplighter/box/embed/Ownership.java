@@ -56,6 +56,7 @@ public final class Ownership {
      * Replaces the state, and waits up to about 20 s for the outcome. Of commits that wait together, the latest wins.
      *
      * @throws IllegalArgumentException if the state is larger than {@link #MAX_STATE_BYTES}
+     * @throws IllegalStateException if the states of the apps that share its slot leave no room for it
      */
     public Commit commit(byte[] state) {
         if (state.length > MAX_STATE_BYTES) {
@@ -72,6 +73,7 @@ public final class Ownership {
         return switch (outcome.join()) {
             case SAVED -> Commit.SAVED;
             case FENCED -> Commit.FENCED;
+            case FULL -> throw new IllegalStateException("the slot of " + app + " has no room for a larger state");
             case UNKNOWN -> Commit.UNKNOWN;
         };
     }

@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
         name = "apps",
         description = "Shows, restarts, moves and deletes apps, and finds the busiest.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {ShowAppCommand.class, TopAppsCommand.class, RestartAppCommand.class, MoveAppCommand.class, DeleteAppCommand.class})
+        subcommands = {
+            ShowAppCommand.class,
+            TopAppsCommand.class,
+            RestartAppCommand.class,
+            MoveAppCommand.class,
+            DeleteAppCommand.class
+        })
 public final class AppsCommand {}

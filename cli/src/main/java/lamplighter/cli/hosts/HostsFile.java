@@ -91,7 +91,10 @@ final class HostsFile {
     }
 
     private void readRow(List<String> cells, long line) {
-        if (cells.isEmpty() || isRemark(cells) || (line == 1 && cells.equals(List.of("sep="))) || cells.equals(layout.header())) {
+        if (cells.isEmpty()
+                || isRemark(cells)
+                || (line == 1 && cells.equals(List.of("sep=")))
+                || cells.equals(layout.header())) {
             return;
         }
         if (layout.header().isEmpty() && cells.size() > 1) {

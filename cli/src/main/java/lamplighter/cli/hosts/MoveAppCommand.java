@@ -1,14 +1,14 @@
 package lamplighter.cli.hosts;
 
-import lamplighter.protocol.operator.apps.AppMove;
-import picocli.CommandLine.Command;
-import lamplighter.cli.common.Converters;
 import java.time.Duration;
+import lamplighter.cli.common.Converters;
+import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.Durations;
+import lamplighter.protocol.operator.apps.AppMove;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import lamplighter.cli.common.ReportingCommand;
 
 @Command(
         name = "move",
@@ -40,11 +40,18 @@ final class MoveAppCommand extends ReportingCommand {
     protected int run() {
         AppMove.Result move = await(context -> AppMove.run(context, app, to, timeout, progress()));
         report(
-                object().put("app", app).put("slot", move.slot()).put("from", move.from()).put("to", move.to()),
+                object().put("app", app)
+                        .put("slot", move.slot())
+                        .put("from", move.from())
+                        .put("to", move.to()),
                 move.to().equals(move.from())
                         ? "%s is already on %s.".formatted(app, move.to())
                         : "Moved %s, with the rest of slot %d, %sto %s."
-                                .formatted(app, move.slot(), move.from() == null ? "" : "from " + move.from() + " ", move.to()));
+                                .formatted(
+                                        app,
+                                        move.slot(),
+                                        move.from() == null ? "" : "from " + move.from() + " ",
+                                        move.to()));
         return 0;
     }
 }

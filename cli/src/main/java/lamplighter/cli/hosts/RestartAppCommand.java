@@ -1,13 +1,13 @@
 package lamplighter.cli.hosts;
 
+import java.time.Duration;
+import lamplighter.cli.common.Converters;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.node.Durations;
 import lamplighter.protocol.operator.apps.AppRestart;
 import picocli.CommandLine.Command;
-import lamplighter.cli.common.Converters;
-import java.time.Duration;
-import lamplighter.node.Durations;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import lamplighter.cli.common.ReportingCommand;
 
 @Command(
         name = "restart",

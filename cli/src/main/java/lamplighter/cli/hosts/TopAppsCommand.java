@@ -1,22 +1,26 @@
 package lamplighter.cli.hosts;
 
-import lamplighter.protocol.membership.AppLoad;
-import picocli.CommandLine.Command;
-import lamplighter.cli.common.Converters;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
+import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
-import lamplighter.protocol.operator.status.Traffic;
 import lamplighter.cli.common.Words;
+import lamplighter.protocol.membership.AppLoad;
+import lamplighter.protocol.operator.status.Traffic;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "top",
         description = "Lists the awake apps with the most requests, and how busy their boxes are.",
         footer = "%nExample:%n  lamplighter apps top --box box-17")
 final class TopAppsCommand extends ReportingCommand {
-    @Option(names = "--box", paramLabel = "NAME", converter = Converters.Box.class, description = "Only those on this box.")
+    @Option(
+            names = "--box",
+            paramLabel = "NAME",
+            converter = Converters.Box.class,
+            description = "Only those on this box.")
     private @Nullable String box;
 
     @Option(
@@ -32,7 +36,8 @@ final class TopAppsCommand extends ReportingCommand {
             throw wrongUsage("--limit must be at least 1");
         }
         Traffic traffic = await(context -> Traffic.read(context, progress()));
-        if (box != null && traffic.boxes().stream().noneMatch(report -> report.name().equals(box))) {
+        if (box != null
+                && traffic.boxes().stream().noneMatch(report -> report.name().equals(box))) {
             err().println("No box named " + box + " is running; see 'lamplighter boxes'.");
         }
         List<Traffic.App> busiest = traffic.apps().stream()
@@ -53,7 +58,12 @@ final class TopAppsCommand extends ReportingCommand {
                     .put("box", app.box().name())
                     .put("box_requests_per_minute", ofBox);
             table.row(
-                    load.app(), Words.number(load.perMinute()), load.open(), load.slot(), app.box().name(), Words.number(ofBox));
+                    load.app(),
+                    Words.number(load.perMinute()),
+                    load.open(),
+                    load.slot(),
+                    app.box().name(),
+                    Words.number(ofBox));
         }
         report(json, busiest.isEmpty() ? "No box reports an awake app." : table);
         return 0;

@@ -16,6 +16,7 @@ import lamplighter.protocol.budget.Job;
 import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.operator.hosts.Commit;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Holding implements Tenure {
     private final OwnershipContext ownership;
     private final Context context;
     private final CommitQueue commits;
+    private final SlotSpace space;
     private final Handover handover;
     private final StartFailures startFailures = new StartFailures();
 
@@ -71,6 +73,7 @@ public final class Holding implements Tenure {
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
         commits = new CommitQueue(context);
+        space = new SlotSpace(binding);
         handover = new Handover(ownership, this, this::retire);
     }
 
@@ -136,11 +139,13 @@ public final class Holding implements Tenure {
         }
         onTheirWay.add(app);
         ownership.agentsThread().execute(() -> {
-            if (isOwned()) {
+            if (!isOwned()) {
+                outcome.accept(Commit.FENCED);
+            } else if (!space.reserve(app, state)) {
+                outcome.accept(Commit.FULL);
+            } else {
                 commits.add(app, state, outcome);
                 proceed();
-            } else {
-                outcome.accept(Commit.FENCED);
             }
             onTheirWay.remove(app);
         });
@@ -163,6 +168,7 @@ public final class Holding implements Tenure {
         }
         pause.cancel();
         binding.restarts().forEach(this::restart);
+        restartsDone.entrySet().retainAll(binding.restarts().entrySet()); // An answer may have landed unnoticed.
         if (ownership.roster().touchedIn(slot()) > readUnderEpoch) {
             reread();
         } else if (!restartsDone.isEmpty() && isOpen() && ownership.leaseRunning()) {
@@ -213,7 +219,9 @@ public final class Holding implements Tenure {
                             this,
                             app,
                             () -> context.scheduler().execute(() -> {
-                                restartsDone.put(app, request);
+                                if (request.equals(restartsBegun.get(app))) {
+                                    restartsDone.put(app, request);
+                                }
                                 proceed();
                             }));
         }

@@ -10,6 +10,8 @@ public interface Tenure {
         SAVED,
         /** This tenure is over or the app is being deleted, and the commit will never land. */
         FENCED,
+        /** The slot's object has no room for a larger state, and the commit will never land. */
+        FULL,
         /** Not known to be saved. It may still land, but never after a later commit. */
         UNKNOWN
     }

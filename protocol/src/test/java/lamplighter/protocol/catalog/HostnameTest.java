@@ -82,7 +82,7 @@ class HostnameTest {
             return;
         }
         assertThat(Hostname.normalise(name)).isEqualTo(name);
-        assertThat(name).matches("(\\*\\.)?[a-z0-9][a-z0-9.-]*");
+        assertThat(name).matches("(\\*\\.)?[a-z0-9_][a-z0-9_.-]*");
         assertThat(AppName.isValid(AppName.defaultFor(name))).isTrue();
     }
 

@@ -83,7 +83,11 @@ public enum OperatorAct implements Fault {
             }
             case RESTART_APP -> meddle(schedule, operator.restartApp(contested(schedule)));
             case MOVE_APP ->
-                meddle(schedule, operator.moveApp(contested(schedule), random.nextBoolean() ? schedule.box().name() : null));
+                meddle(
+                        schedule,
+                        operator.moveApp(
+                                contested(schedule),
+                                random.nextBoolean() ? schedule.box().name() : null));
             case COLLECT -> {
                 String hostname = contested(schedule);
                 Command removal =

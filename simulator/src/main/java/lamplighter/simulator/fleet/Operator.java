@@ -1,8 +1,5 @@
 package lamplighter.simulator.fleet;
 
-import lamplighter.protocol.operator.apps.AppMove;
-import lamplighter.protocol.operator.apps.AppRestart;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +10,15 @@ import java.util.function.UnaryOperator;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.apps.AppMove;
+import lamplighter.protocol.operator.apps.AppRestart;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.recovery.Recovery;
+import org.jspecify.annotations.Nullable;
 
 /** The person at the command line. Each command is the shipped action, in a process of its own. */
 public final class Operator {
@@ -59,7 +59,8 @@ public final class Operator {
     }
 
     public Command moveApp(String app, @Nullable String to) {
-        return run("apps move " + app + " to " + to, context -> AppMove.run(context, app, to, DRAIN_LIMIT, Progress.NONE));
+        return run(
+                "apps move " + app + " to " + to, context -> AppMove.run(context, app, to, DRAIN_LIMIT, Progress.NONE));
     }
 
     public Command set(String setting, UnaryOperator<Settings> change) {

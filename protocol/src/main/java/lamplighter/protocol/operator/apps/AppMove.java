@@ -1,27 +1,28 @@
 package lamplighter.protocol.operator.apps;
 
-import lamplighter.protocol.ownership.Binding;
-import lamplighter.protocol.operator.status.BoxReport;
-import lamplighter.protocol.cluster.BoxState;
-import lamplighter.protocol.roster.Change;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
-import java.time.Duration;
-import java.util.List;
-import lamplighter.protocol.roster.Member;
-import org.jspecify.annotations.Nullable;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.operator.OperatorException;
-import java.util.Optional;
 import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
-import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.operator.Session;
-import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.operator.status.BoxReport;
 import lamplighter.protocol.operator.status.Traffic;
-import java.util.TreeMap;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.Objects.requireNonNull;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves an app's slot to another box: it names that box as the heir, and then orders the owner to hand over (rule 9).
@@ -57,23 +58,30 @@ public final class AppMove {
      */
     public static CompletableFuture<Result> run(
             Context context, String name, @Nullable String to, Duration limit, Progress progress) {
-        return Session.once(context, session -> LiveApp.find(session, name)
-                .thenCompose(app -> app.read(session).thenCompose(placed -> {
-                    Member owner = placed.owner();
-                    String from = owner == null ? null : owner.box();
-                    return (to != null ? completedFuture(to) : quietest(session, from, progress))
-                            .thenCompose(box -> new AppMove(session, app, serving(session.rosters().roster(), box))
-                                    .run(limit)
-                                    .thenApply(_ -> new Result(app.slot(), from, box)));
-                })));
+        return Session.once(
+                context,
+                session -> LiveApp.find(session, name)
+                        .thenCompose(app -> app.read(session).thenCompose(placed -> {
+                            Member owner = placed.owner();
+                            String from = owner == null ? null : owner.box();
+                            return (to != null ? completedFuture(to) : quietest(session, from, progress))
+                                    .thenCompose(box -> new AppMove(
+                                                    session,
+                                                    app,
+                                                    serving(session.rosters().roster(), box))
+                                            .run(limit)
+                                            .thenApply(_ -> new Result(app.slot(), from, box)));
+                        })));
     }
 
     private static CompletableFuture<String> quietest(Session session, @Nullable String besides, Progress progress) {
         return Traffic.read(session, progress)
                 .thenApply(traffic -> traffic.boxes().stream()
-                        .filter(box -> box.state().equals(BoxState.SERVING.text()) && !box.name().equals(besides))
+                        .filter(box -> box.state().equals(BoxState.SERVING.text())
+                                && !box.name().equals(besides))
                         .min(Comparator.comparingDouble((BoxReport box) -> Traffic.perMinute(box) / weight(box))
-                                .thenComparingDouble(box -> requireNonNull(box.beat()).load().slots() / weight(box)))
+                                .thenComparingDouble(
+                                        box -> requireNonNull(box.beat()).load().slots() / weight(box)))
                         .map(BoxReport::name)
                         .orElseThrow(() -> new OperatorException(
                                 OperatorException.Kind.CONFLICT, "no other box is serving; see 'lamplighter boxes'")));
@@ -93,7 +101,8 @@ public final class AppMove {
         if (drained || member.state() != BoxState.SERVING) {
             throw new OperatorException(
                     OperatorException.Kind.CONFLICT,
-                    "%s is %s, and takes no apps".formatted(box, drained ? "drained" : member.state().text()));
+                    "%s is %s, and takes no apps"
+                            .formatted(box, drained ? "drained" : member.state().text()));
         }
         return member;
     }
@@ -141,7 +150,8 @@ public final class AppMove {
         }
         return session.amendRoster(roster -> {
             if (serving(roster, target.box()).number() != target.number()) {
-                throw new OperatorException(OperatorException.Kind.CONFLICT, target.box() + " has restarted; try again");
+                throw new OperatorException(
+                        OperatorException.Kind.CONFLICT, target.box() + " has restarted; try again");
             }
             return roster.heirNumber(app.slot()) == target.number()
                     ? Optional.empty()

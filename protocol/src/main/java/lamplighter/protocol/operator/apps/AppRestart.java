@@ -1,21 +1,22 @@
 package lamplighter.protocol.operator.apps;
 
-import lamplighter.protocol.ownership.Binding;
-import lamplighter.protocol.cluster.Cluster;
-import java.util.concurrent.CompletableFuture;
-import lamplighter.protocol.calls.ConditionalWrite;
-import lamplighter.protocol.Context;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
-import lamplighter.protocol.calls.Futures;
 import java.util.List;
-import lamplighter.protocol.roster.Member;
-import lamplighter.protocol.operator.OperatorException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.Spans;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /**
  * Ends one app's run, so that its next request starts its current code. The slot keeps its owner and its generation, and
@@ -36,7 +37,8 @@ public final class AppRestart {
     /** Completes once no run from before this call can serve, with the box that ran it, if the app had an owner. */
     public static CompletableFuture<Optional<String>> run(Context context, String app, Duration limit) {
         return Session.once(
-                context, session -> LiveApp.find(session, app).thenCompose(found -> new AppRestart(session, found).run(limit)));
+                context,
+                session -> LiveApp.find(session, app).thenCompose(found -> new AppRestart(session, found).run(limit)));
     }
 
     private CompletableFuture<Optional<String>> run(Duration limit) {
@@ -52,8 +54,10 @@ public final class AppRestart {
                         "%s runs release %s, which cannot restart one app; upgrade it, or use 'lamplighter apps move %s'"
                                 .formatted(owner.box(), owner.profile().version(), app.name()));
             }
-            Binding asked = placed.binding().restarting(app.name(), session.context().uniqueId());
-            return Futures.write(session.context(), asked.replacing(placed.stored().tag()))
+            Binding asked =
+                    placed.binding().restarting(app.name(), session.context().uniqueId());
+            return Futures.write(
+                            session.context(), asked.replacing(placed.stored().tag()))
                     .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed
                             ? await(owner, limit).thenApply(_ -> Optional.of(owner.box()))
                             : run(limit));

@@ -1,19 +1,19 @@
 package lamplighter.protocol.operator.apps;
 
-import lamplighter.protocol.ownership.Binding;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.List;
-import lamplighter.protocol.roster.Member;
-import org.jspecify.annotations.Nullable;
-import lamplighter.protocol.operator.OperatorException;
-import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.catalog.PageRef;
-import lamplighter.protocol.operator.Progress;
-import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /** An app that has a hostname, and its slot. */
 record LiveApp(String name, int slot) {

@@ -1,11 +1,11 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.membership.AppLoad;
-import lamplighter.protocol.membership.Beat;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
-import java.util.List;
+import lamplighter.protocol.membership.AppLoad;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 

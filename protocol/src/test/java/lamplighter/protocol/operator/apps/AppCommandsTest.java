@@ -1,21 +1,22 @@
 package lamplighter.protocol.operator.apps;
 
-import lamplighter.protocol.membership.AppLoad;
-import org.junit.jupiter.api.BeforeEach;
-import lamplighter.protocol.Bench;
-import lamplighter.protocol.Desk;
-import lamplighter.protocol.operator.fleet.Draining;
-import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import lamplighter.protocol.operator.Progress;
-import java.util.stream.Stream;
-import lamplighter.protocol.ownership.Tenure;
-import org.junit.jupiter.api.Test;
-import lamplighter.protocol.operator.status.Traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import lamplighter.protocol.Bench;
+import lamplighter.protocol.Desk;
+import lamplighter.protocol.membership.AppLoad;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.status.Traffic;
+import lamplighter.protocol.ownership.Tenure;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class AppCommandsTest {
     private static final String APP = "a0.example";
@@ -64,7 +65,8 @@ class AppCommandsTest {
         desk.startBoxes("a", "b", "c");
         desk.commit(APP, "orders");
         String crowded = owner();
-        List<String> others = Stream.of("a", "b", "c").filter(box -> !box.equals(crowded)).toList();
+        List<String> others =
+                Stream.of("a", "b", "c").filter(box -> !box.equals(crowded)).toList();
         desk.loads.put(crowded, List.of(load("warm", 1, 500), load(APP, 0, 9000)));
         desk.loads.put(others.getFirst(), List.of(load("mild", 2, 700)));
         bench.runFor(Duration.ofSeconds(5));
