@@ -11,8 +11,14 @@ import lamplighter.protocol.time.LocalTick;
  * still refuses when commits are down to their reserve.
  */
 public final class Borrowing {
-    /** The rate is doubled after this long, sixteen times as high after twice as long, and soon unlimited. */
-    private static final Duration DOUBLES_IN = Duration.ofSeconds(20);
+    /**
+     * The rate has doubled once the node's fair share would have made this many requests, is sixteen times as high after
+     * twice as long, and is soon unlimited. So about one request in this many is throttled, whatever the fleet's size.
+     */
+    private static final double DOUBLES_IN_REQUESTS = 75;
+
+    private static final double SOONEST_DOUBLING_SECONDS = 1.5;
+    private static final double LATEST_DOUBLING_SECONDS = 20;
 
     private static final Duration LATELY = Duration.ofSeconds(5);
     private static final double RESERVE_OF_SHARE = 0.125;
@@ -35,7 +41,8 @@ public final class Borrowing {
 
     /** It may be infinite. */
     public double rate(LocalTick now) {
-        double quiet = (double) now.since(cutAt).toNanos() / DOUBLES_IN.toNanos();
+        double doublesIn = Math.clamp(DOUBLES_IN_REQUESTS / share, SOONEST_DOUBLING_SECONDS, LATEST_DOUBLING_SECONDS);
+        double quiet = now.since(cutAt).toNanos() / 1e9 / doublesIn;
         return rateWhenCut * StrictMath.pow(2, quiet * quiet);
     }
 

@@ -28,7 +28,7 @@ public final class Budget {
     private static final double WHILE_CHOKED = 0.2;
 
     /** Of the spare rate, for one node that borrows. */
-    private static final double MOST_BORROWED = 0.95;
+    private static final double MOST_BORROWED = 0.9;
 
     private final Context context;
     private final BucketHealth health;

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
@@ -29,18 +28,11 @@ public final class CatalogReader {
     public static final int PAGES_AT_ONCE = 32;
 
     private final Context context;
-    private final Supplier<CompletableFuture<Void>> turn;
     private @Nullable Catalog newest;
     private CompletableFuture<Void> lastDecode = Futures.done();
 
     public CatalogReader(Context context) {
-        this(context, Futures::done);
-    }
-
-    /** @param turn is waited for before each page is read */
-    public CatalogReader(Context context, Supplier<CompletableFuture<Void>> turn) {
         this.context = context;
-        this.turn = turn;
     }
 
     /** The current version, with no pages. */
@@ -76,8 +68,7 @@ public final class CatalogReader {
         return Fanout.each(
                         refs,
                         atOnce,
-                        ref -> turn.get()
-                                .thenCompose(_ -> Futures.object(context, ref.key()))
+                        ref -> Futures.object(context, ref.key())
                                 .thenCompose(this::oneAtATime)
                                 .thenAccept(stored -> stored.ifPresentOrElse(
                                         found -> pages.accept(Page.decode(ref, found.body())), () -> missing.add(ref))))

@@ -124,27 +124,25 @@ public final class Orders {
     }
 
     private CompletableFuture<Void> dropSettled(SortedMap<Integer, Binding.Order> waiting, Roster roster) {
-        return session.pace()
-                .each(
-                        List.copyOf(waiting.keySet()),
-                        "",
-                        Progress.NONE,
-                        slot -> slots.read(slot).thenAccept(stored -> {
-                            Owner owner = stored.binding().owner();
-                            if (owner == null
-                                    || roster.hasLeft(owner)
-                                    || isCarriedOut(requireNonNull(waiting.get(slot)), stored.binding())) {
-                                waiting.remove(slot);
-                            }
-                        }));
+        return session.each(
+                List.copyOf(waiting.keySet()),
+                "",
+                Progress.NONE,
+                slot -> slots.read(slot).thenAccept(stored -> {
+                    Owner owner = stored.binding().owner();
+                    if (owner == null
+                            || roster.hasLeft(owner)
+                            || isCarriedOut(requireNonNull(waiting.get(slot)), stored.binding())) {
+                        waiting.remove(slot);
+                    }
+                }));
     }
 
     /** The result has, for each slot, a binding that holds the order or has carried it out. */
     private CompletableFuture<Map<Integer, Binding>> place(SortedMap<Integer, Binding.Order> orders) {
         Map<Integer, Binding> bindings = new TreeMap<>();
         var pending = new TreeSet<Integer>();
-        return session.pace()
-                .each(
+        return session.each(
                         orders.entrySet(),
                         "Fencing slots",
                         progress,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,24 +12,28 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.budget.Budget;
+import lamplighter.protocol.budget.Priority;
+import lamplighter.protocol.calls.Fanout;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogDamage;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.CatalogReader;
+import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 
-/** What an operator's actions share while they run: a context that can give up, the roster, the catalog, and a pace. */
+/** What an operator's actions share while they run: a context that can give up within the budget, the roster and the catalog. */
 public final class Session {
+    private static final int CALLS_AT_ONCE = 256;
     private static final Duration POLL = Duration.ofMillis(200);
 
     private final CommandDeadline deadline;
     private final Context context;
     private final RosterFollower rosters;
-    private final RequestPacer pace;
     private final CatalogReader catalogs;
     private final SpareCopy<CatalogHead> headCopy;
     private final SpareCopy<RosterChoices> choicesCopy;
@@ -36,10 +41,10 @@ public final class Session {
 
     public Session(Context outer) {
         deadline = new CommandDeadline(outer, this::fail);
-        context = deadline.context();
+        context = new Budget(deadline.context(), () -> rosters().roster().timings(), () -> true)
+                .as(Priority.HOUSEKEEPING);
         rosters = new RosterFollower(context, () -> {});
-        pace = new RequestPacer(context, rosters);
-        catalogs = new CatalogReader(context, pace::turn);
+        catalogs = new CatalogReader(context);
         headCopy = new SpareCopy<>(context, CatalogHead.COPY_KEY, CatalogHead.class, CatalogHead::version);
         choicesCopy = new SpareCopy<>(context, RosterChoices.KEY, RosterChoices.class, RosterChoices::epoch);
     }
@@ -73,8 +78,23 @@ public final class Session {
         return context;
     }
 
-    public RequestPacer pace() {
-        return pace;
+    /** Runs a task of a few requests for each item. */
+    public <T> CompletableFuture<Void> each(
+            Collection<T> items, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
+        return each(items, CALLS_AT_ONCE, stage, progress, task);
+    }
+
+    /** As above, for pages: fewer at once, since each is large. */
+    public CompletableFuture<Void> eachPage(
+            Collection<PageRef> pages, String stage, Progress progress, Function<PageRef, CompletableFuture<?>> task) {
+        return each(pages, CatalogReader.PAGES_AT_ONCE, stage, progress, task);
+    }
+
+    private static <T> CompletableFuture<Void> each(
+            Collection<T> items, int atOnce, String stage, Progress progress, Function<T, CompletableFuture<?>> task) {
+        int[] done = {0};
+        return Fanout.each(
+                items, atOnce, item -> task.apply(item).thenRun(() -> progress.update(stage, ++done[0], items.size())));
     }
 
     public CatalogReader catalogs() {

@@ -40,8 +40,7 @@ public final class Slots {
         String write = session.context().uniqueId();
         StoreTime at = session.rosters().storeNow();
         boolean[] foreseeable = {true};
-        return session.pace()
-                .eachEagerly(
+        return session.each(
                         unopened,
                         "Creating slots",
                         progress,

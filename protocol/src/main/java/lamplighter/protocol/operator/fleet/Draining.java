@@ -154,17 +154,16 @@ public final class Draining {
         // A slot whose heir is still this box cannot have moved.
         List<Integer> reassigned =
                 left.stream().filter(slot -> !isOurs(roster.heir(slot))).toList();
-        return session.pace()
-                .each(
-                        reassigned,
-                        "",
-                        Progress.NONE,
-                        slot -> slots.read(slot).thenAccept(stored -> {
-                            Owner owner = stored.binding().owner();
-                            if (owner != null && !owner.box().equals(box) && !roster.hasLeft(owner)) {
-                                left.remove(slot);
-                            }
-                        }));
+        return session.each(
+                reassigned,
+                "",
+                Progress.NONE,
+                slot -> slots.read(slot).thenAccept(stored -> {
+                    Owner owner = stored.binding().owner();
+                    if (owner != null && !owner.box().equals(box) && !roster.hasLeft(owner)) {
+                        left.remove(slot);
+                    }
+                }));
     }
 
     /**

@@ -188,18 +188,15 @@ public final class FormatUpgrade {
                     var outsiders = new TreeSet<String>();
                     listing.entries().forEach(entry -> outsiders.add(entry.key().substring(Beat.PREFIX.length())));
                     session.rosters().roster().members().forEach(member -> outsiders.remove(member.box()));
-                    return session.pace()
-                            .each(
-                                    outsiders,
-                                    "",
-                                    Progress.NONE,
-                                    box -> new Beats(session)
-                                            .read(box)
-                                            .thenAccept(
-                                                    stored -> stored.filter(found -> Cluster.isOldRelease(found.beat()
-                                                                    .profile()
-                                                                    .version()))
-                                                            .ifPresent(_ -> old.add(box))));
+                    return session.each(
+                            outsiders,
+                            "",
+                            Progress.NONE,
+                            box -> new Beats(session)
+                                    .read(box)
+                                    .thenAccept(stored -> stored.filter(found -> Cluster.isOldRelease(
+                                                    found.beat().profile().version()))
+                                            .ifPresent(_ -> old.add(box))));
                 })
                 .thenApply(_ -> List.copyOf(old));
     }

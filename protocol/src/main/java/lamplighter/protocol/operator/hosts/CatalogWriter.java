@@ -226,7 +226,7 @@ final class CatalogWriter {
                         writtenAt = outer.now();
                     }
                     if (!revision.folded().isEmpty()) {
-                        var _ = sweeper.sweepSoon(session);
+                        var _ = sweeper.sweepSoon();
                     }
                     return landed ? completedFuture(revision.head()) : attempt(batch, losses + 1, "", base);
                 });

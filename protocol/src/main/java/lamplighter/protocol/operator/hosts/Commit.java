@@ -36,13 +36,11 @@ public record Commit(Session session, Progress progress) {
     }
 
     public CompletableFuture<Void> writePages(Catalog base, Revision revision) {
-        return session.pace()
-                .eachPage(
-                        revision.folded(),
-                        "Writing the catalog",
-                        progress,
-                        page -> Futures.write(
-                                session.context(), new Write(page.key(), null, revision.body(page, base))));
+        return session.eachPage(
+                revision.folded(),
+                "Writing the catalog",
+                progress,
+                page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base))));
     }
 
     public CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {

@@ -29,11 +29,11 @@ public final class PageSweeper {
         this.context = context;
     }
 
-    /** Sweeps now, unless it has just done so. It keeps the writer's pace, but cannot end the writer's session. */
-    public CompletableFuture<Void> sweepSoon(Session writer) {
+    /** Sweeps now, unless it has just done so. It has a session of its own, so that a failure cannot end the writer's. */
+    public CompletableFuture<Void> sweepSoon() {
         if (sweep.isDone() && context.elapsed(sweptAt, GAP)) {
             sweptAt = context.now();
-            sweep = Session.once(context, session -> sweep(session, writer)).exceptionally(_ -> null);
+            sweep = Session.once(context, PageSweeper::sweep).exceptionally(_ -> null);
         }
         return sweep;
     }
@@ -42,7 +42,7 @@ public final class PageSweeper {
         return sweep;
     }
 
-    private static CompletableFuture<Void> sweep(Session session, Session writer) {
+    private static CompletableFuture<Void> sweep(Session session) {
         var listed = Futures.list(session.context(), PageRef.PREFIX);
         return session.catalogs()
                 .head()
@@ -53,11 +53,7 @@ public final class PageSweeper {
                             .filter(page -> page.version() <= head.version() && !page.equals(head.page(page.number())))
                             .toList();
                     return Fanout.each(
-                            unused,
-                            CatalogReader.PAGES_AT_ONCE,
-                            page -> Futures.sleep(
-                                            session.context(), writer.pace().takeTurn())
-                                    .thenCompose(_ -> Futures.delete(session.context(), page.key())));
+                            unused, CatalogReader.PAGES_AT_ONCE, page -> Futures.delete(session.context(), page.key()));
                 }));
     }
 }

@@ -82,14 +82,13 @@ final class TombstoneCollector {
 
     private CompletableFuture<Void> survey() {
         highest = session.rosters().roster().floor();
-        return session.pace()
-                .each(
-                        range(0, session.rosters().roster().slots()),
-                        "Reading slots",
-                        progress,
-                        slot -> slots.read(slot)
-                                .thenAccept(stored -> highest =
-                                        Math.max(highest, stored.binding().generation())));
+        return session.each(
+                range(0, session.rosters().roster().slots()),
+                "Reading slots",
+                progress,
+                slot -> slots.read(slot)
+                        .thenAccept(stored ->
+                                highest = Math.max(highest, stored.binding().generation())));
     }
 
     /** It covers the open slots. Rows in any other get its generation as their own floor. */
@@ -133,8 +132,7 @@ final class TombstoneCollector {
     /** Completes with whether any of them had an owner to disturb. */
     private CompletableFuture<Boolean> handOver(List<Integer> some, GenerationFloor plan) {
         return orders.give(some, new Binding.Order(plan.generation(), plan.version(), new TreeMap<>()))
-                .thenCompose(owned -> session.pace()
-                        .each(
+                .thenCompose(owned -> session.each(
                                 some,
                                 "",
                                 Progress.NONE,

@@ -50,7 +50,7 @@ final class BeatFence {
                 .thenCompose(_ -> waitOutLeases())
                 .thenCompose(_ -> bar(beat -> beat.admitted() > 0 && !(wasBarred(beat) && beat.verdict() != null)))
                 .thenCompose(any -> any ? waitOutLeases() : Futures.done())
-                .thenCompose(_ -> session.pace().each(barred.keySet(), "Sealing beats", progress, this::seal));
+                .thenCompose(_ -> session.each(barred.keySet(), "Sealing beats", progress, this::seal));
     }
 
     /** How many boxes had a beat to bar. */
@@ -62,7 +62,7 @@ final class BeatFence {
     private CompletableFuture<Boolean> bar(Predicate<Beat> which) {
         var found = new TreeMap<String, String>();
         return Futures.list(context, Beat.PREFIX)
-                .thenCompose(listing -> session.pace().each(listing.entries(), "Barring beats", progress, entry -> {
+                .thenCompose(listing -> session.each(listing.entries(), "Barring beats", progress, entry -> {
                     String box = entry.key().substring(Beat.PREFIX.length());
                     return new Beats(session)
                             .amend(

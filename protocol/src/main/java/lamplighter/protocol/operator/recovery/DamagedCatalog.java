@@ -58,8 +58,8 @@ final class DamagedCatalog {
         return Futures.object(context, CatalogHead.KEY)
                 .thenCombine(session.headCopy().read(), DamagedCatalog::new)
                 .thenCompose(remains -> remains.pages(context)
-                        .thenCompose(pages -> session.pace()
-                                .eachPage(pages, "Reading the catalog", progress, page -> remains.read(context, page)))
+                        .thenCompose(pages -> session.eachPage(
+                                pages, "Reading the catalog", progress, page -> remains.read(context, page)))
                         .thenApply(_ -> remains));
     }
 

@@ -62,15 +62,10 @@ final class Salvage {
                     floor = Math.max(
                             Math.max(highest, remains.version()) + 1,
                             listing.now().epochMillis());
-                    return session.pace()
-                            .eachEagerly(
+                    return session.each(
                                     IntStream.range(0, slots).boxed().toList(), "Checking slots", progress, this::check)
-                            .thenCompose(_ -> session.pace()
-                                    .each(
-                                            broken.keySet(),
-                                            "Replacing slots",
-                                            progress,
-                                            slot -> replace(slot, listing.now())))
+                            .thenCompose(_ -> session.each(
+                                    broken.keySet(), "Replacing slots", progress, slot -> replace(slot, listing.now())))
                             .thenCompose(_ -> rebuildCatalog(
                                     remains,
                                     Math.max(slotsUsed, broken.isEmpty() ? 0 : broken.lastKey() + 1),
@@ -151,7 +146,7 @@ final class Salvage {
                 .thenCompose(landed -> landed
                         ? session.headCopy()
                                 .save(revision.head())
-                                .thenCompose(_ -> new PageSweeper(context).sweepSoon(session))
+                                .thenCompose(_ -> new PageSweeper(context).sweepSoon())
                                 .thenApply(_ -> new Repair(
                                         floor, now, slots, totals.hostnames(), remains.isFromCopy(), losses(remains)))
                         : DamagedCatalog.read(session, progress)

@@ -67,8 +67,7 @@ final class OwnerSurvey {
         }
         var slots = new Slots(session, Progress.NONE);
         var bindings = new TreeMap<Integer, Optional<Slots.Stored>>();
-        return session.pace()
-                .each(
+        return session.each(
                         some,
                         "Reading bindings",
                         progress,
@@ -142,14 +141,13 @@ final class OwnerSurvey {
     }
 
     private CompletableFuture<Void> readBeats(Collection<String> names) {
-        return session.pace()
-                .each(
-                        names,
-                        "Reading beats",
-                        progress,
-                        box -> new Beats(session)
-                                .read(box)
-                                .thenAccept(stored -> stored.ifPresent(beat -> beats.put(box, beat))));
+        return session.each(
+                names,
+                "Reading beats",
+                progress,
+                box -> new Beats(session)
+                        .read(box)
+                        .thenAccept(stored -> stored.ifPresent(beat -> beats.put(box, beat))));
     }
 
     private OwnerSurvey compare() {
