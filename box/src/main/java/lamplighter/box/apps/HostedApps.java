@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.protocol.catalog.AppName;
 import lamplighter.protocol.membership.AppLoad;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * traffic thread. A tenure that nobody has asked for costs nothing here.
  */
 public final class HostedApps implements Apps {
+    private static final int ALWAYS_LISTED = 20;
     private static final Duration SURVEY_GAP = Duration.ofSeconds(1);
     private static final Duration SHORTEST_SURVEY_GAP = Duration.ofMillis(50);
     private static final Comparator<AppLoad> TROUBLED_THEN_BUSIEST = Comparator.<AppLoad, Boolean>comparing(
@@ -97,13 +99,23 @@ public final class HostedApps implements Apps {
                     () -> {
                         var all = new ArrayList<AppLoad>();
                         appsBySlot.values().forEach(slotApps -> slotApps.survey(all::add));
-                        load = all.stream()
-                                .sorted(TROUBLED_THEN_BUSIEST)
-                                .limit(AppLoad.MOST_LISTED)
-                                .toList();
+                        load = worthListing(all);
                         surveyLater();
                     });
         }
+    }
+
+    /** Every beat carries the list, so the less busy apps are named only if an heir or a warden has a use for them. */
+    private List<AppLoad> worthListing(List<AppLoad> all) {
+        all.sort(TROUBLED_THEN_BUSIEST);
+        return IntStream.range(0, all.size())
+                .filter(rank -> rank < ALWAYS_LISTED
+                        || prepares()
+                        || all.get(rank).trouble() != null
+                        || all.get(rank).lasting() > 0)
+                .limit(AppLoad.MOST_LISTED)
+                .mapToObj(all::get)
+                .toList();
     }
 
     /** Any thread may ask. */

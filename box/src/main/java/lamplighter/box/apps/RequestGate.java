@@ -61,13 +61,13 @@ public final class RequestGate implements Handler {
             turnAway(exchange, Answers.OVERLOADED);
             return;
         }
-        var visit = new AdmittedRequest(exchange, gate.get(), tenure, held);
+        var request = new AdmittedRequest(exchange, gate.get(), tenure, held);
         metrics.admitted(++inFlight);
-        visit.whenEnded(() -> {
+        request.whenEnded(() -> {
             place.release();
             metrics.ended(--inFlight);
         });
-        apps.slotApps(tenure).serve(app, visit);
+        apps.slotApps(tenure).serve(app, request);
     }
 
     private static void turnAway(Exchange exchange, String reason) {

@@ -65,11 +65,6 @@ final class SlotApps {
         return awake;
     }
 
-    int requestsFor(String app) {
-        AppUsage usage = apps.get(app);
-        return usage == null ? 0 : usage.requests.size();
-    }
-
     void serve(String app, AdmittedRequest request) {
         AppUsage usage =
                 apps.computeIfAbsent(app, _ -> new AppUsage(factory.create(tenure, app, this::review), scheduler));
