@@ -36,7 +36,7 @@ final class GuardedApps implements Runner.Listener {
     private final Runner.Listener agent;
     private final Deque<Run> waiting = new ArrayDeque<>();
     private final Set<Integer> running = new HashSet<>();
-    private LocalTick freezeAt = LocalTick.LONG_AGO;
+    private LocalTick leaseEnd = LocalTick.LONG_AGO;
     private boolean lapsed;
     private boolean frozen;
     private int leftoverHunts;
@@ -50,7 +50,7 @@ final class GuardedApps implements Runner.Listener {
     }
 
     void leaseEnds(LocalTick until) {
-        freezeAt = until.minus(runner.freezeTime());
+        leaseEnd = until;
         enforce();
     }
 
@@ -126,7 +126,7 @@ final class GuardedApps implements Runner.Listener {
         if (whenAllGone != null) {
             return;
         }
-        Duration left = freezeAt.since(scheduler.now());
+        Duration left = leaseEnd.since(scheduler.now()).minus(runner.freezeTime());
         boolean mustFreeze = lapsed || !left.isPositive();
         if (frozen != mustFreeze) {
             frozen = mustFreeze;

@@ -27,7 +27,10 @@ final class CommandRunner implements Runner {
     private static final System.Logger LOG = System.getLogger(CommandRunner.class.getName());
     private static final Duration FIRST_PAUSE = Duration.ofMillis(4);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
-    private static final Duration PATROL_GAP = Duration.ofSeconds(2);
+    private static final Duration PATROL_GAP = Duration.ofSeconds(10);
+
+    /** For a guard that ranks above its apps only for as long as it keeps lowering their sessions. */
+    private static final Duration CLOSE_PATROL_GAP = Duration.ofSeconds(2);
 
     private final RunnerSettings settings;
     private final Scheduler scheduler;
@@ -35,6 +38,7 @@ final class CommandRunner implements Runner {
     private final Enclosure processes;
     private final Strays strays;
     private final Priority priority;
+    private final Duration patrolGap;
     private final DeadMansSwitch lastResort;
     private final Map<Integer, Life> lives = new HashMap<>();
     private final Map<Integer, Integer> runsByFirstProcess = new HashMap<>();
@@ -66,6 +70,7 @@ final class CommandRunner implements Runner {
                 : new MarkedProcesses(settings.identity(), user != null && user.isRoot());
         strays = new Strays(processes, runsByFirstProcess);
         priority = new Priority(scheduler);
+        patrolGap = cgroup != null || Priority.isRaised() ? PATROL_GAP : CLOSE_PATROL_GAP;
         lastResort = processes.deadMansSwitch(settings);
     }
 
@@ -97,7 +102,7 @@ final class CommandRunner implements Runner {
         var _ = process.onExit().thenRunAsync(exited, scheduler);
         if (!patrolling) {
             patrolling = true;
-            scheduler.after(PATROL_GAP, this::patrol);
+            scheduler.after(patrolGap, this::patrol);
         }
     }
 
@@ -120,7 +125,7 @@ final class CommandRunner implements Runner {
     private void patrol() {
         patrolling = !lives.isEmpty();
         if (patrolling) {
-            scheduler.after(PATROL_GAP, this::patrol);
+            scheduler.after(patrolGap, this::patrol);
             priority.lowerSessions(strays.search().enclosed());
         }
     }
@@ -186,7 +191,7 @@ final class CommandRunner implements Runner {
 
     @Override
     public Duration freezeTime() {
-        return Duration.ofMillis(100);
+        return Duration.ofMillis(100).plus(priority.possibleDelay());
     }
 
     /** Queues behind the calls that are already waiting, so that they share one sweep. */

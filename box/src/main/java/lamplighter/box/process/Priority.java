@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
+import lamplighter.protocol.time.Spans;
 
 /**
  * Ranks the guard above the agent, and the agent above the apps, so that busy apps delay neither a freeze nor a beat.
@@ -34,10 +35,15 @@ final class Priority {
     /** The kernel lets ordinary users, all together, change one session in 100 ms. */
     private static final Duration RETRY = Duration.ofMillis(101);
 
+    /** With 100 busy sessions on the guard's one core, a freeze ended up to 1.3 s late. See journal/isolation.md. */
+    private static final Duration DELAY_PER_SESSION = Duration.ofMillis(25);
+
+    private static final Duration LONGEST_DELAY = Duration.ofSeconds(3);
     private static final Path OWN_SESSION = Path.of("/proc/self/autogroup");
 
     private final Scheduler scheduler;
     private final Set<Integer> lowered = new HashSet<>();
+    private int refusedSessions;
     private Timer retry = Timer.NONE;
 
     Priority(Scheduler scheduler) {
@@ -49,6 +55,10 @@ final class Priority {
         for (String thread : Objects.requireNonNull(new File("/proc/self/task").list())) {
             Linux.trySetNice(Integer.parseInt(thread), GUARD_NICE);
         }
+    }
+
+    static boolean isRaised() {
+        return Linux.nice() == GUARD_NICE;
     }
 
     /** Raises this process's session, or puts it back, if it is allowed to and the session is its own. */
@@ -94,12 +104,20 @@ final class Priority {
             int member = Objects.requireNonNull(memberBySession.get(session));
             Path file = Path.of("/proc", Integer.toString(member), "autogroup");
             if (Linux.session(member) == session && !isLow(file) && !trySet(file, APP_NICE) && Files.isWritable(file)) {
+                refusedSessions = memberBySession.size();
                 retry = scheduler.after(RETRY, () -> lower(memberBySession));
                 return;
             }
             memberBySession.remove(session);
             lowered.add(session);
         }
+        refusedSessions = 0;
+    }
+
+    /** How long the sessions that are still waiting to be lowered could keep the guard from its work. */
+    Duration possibleDelay() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return Spans.min(DELAY_PER_SESSION.multipliedBy(refusedSessions).dividedBy(cores), LONGEST_DELAY);
     }
 
     private static boolean isLow(Path autogroup) {

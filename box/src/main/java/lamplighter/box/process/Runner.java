@@ -28,7 +28,7 @@ public interface Runner {
     /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */
     void killLeftovers(Runnable done);
 
-    /** How long before the box stops serving a freeze begins. The lease itself runs a little longer still. */
+    /** How long before the box stops serving a freeze must begin, as things stand. The lease itself runs a little longer still. */
     Duration freezeTime();
 
     /** Hears what becomes of runs. */
