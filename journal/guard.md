@@ -6,7 +6,7 @@ Whatever finds such a child must work without root, and must still work after ag
 
 ## Finding an app's processes
 
-Only the last option was built. The others were ruled out by what Linux documents, not by measurement.
+Only the last option was built at first; [cgroups and the subreaper came later](isolation.md). The others were ruled out by what Linux documents, not by measurement.
 
 | option | why not |
 |---|---|
