@@ -61,7 +61,7 @@ public final class Fleets {
     }
 
     public static Fitness fitness(Roster roster) {
-        return Fitness.of(roster, _ -> false, true);
+        return Fitness.of(roster, _ -> false);
     }
 
     public static Roster place(Roster roster) {

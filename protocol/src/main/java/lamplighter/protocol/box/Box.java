@@ -19,7 +19,6 @@ import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
-import lamplighter.protocol.warden.Recollection;
 import lamplighter.protocol.warden.WardenRole;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +35,11 @@ import org.jspecify.annotations.Nullable;
 public final class Box {
     private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
 
-    /** An agent that waits longer than this for its name is free to be a warden meanwhile. */
-    private static final Duration NAME_USUALLY_FREE = Duration.ofSeconds(1);
-
     private final Context context;
     private final Profile profile;
     private final Apps apps;
     private final RosterFollower follower;
-    private final Recollection recollection = new Recollection();
+    private final WardenRole warden;
     private final EdgeDirectory edges;
     private final Gate gate;
     private final Scope running;
@@ -51,7 +47,7 @@ public final class Box {
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
-    private @Nullable WardenRole nameless;
+
     private boolean killing;
     private boolean halted;
     private List<String> past = List.of();
@@ -64,7 +60,8 @@ public final class Box {
         this.apps = apps;
         running = new Scope(context);
         follower = new RosterFollower(context, this::rosterRead);
-        polling = new RosterPolling(running, follower, this::awaited, this::rosterRead);
+        warden = new WardenRole(running.context(), follower, profile.box(), () -> current == null ? "" : current.id());
+        polling = new RosterPolling(running, follower, warden.takeover(), this::awaited, this::rosterRead);
         edges = new EdgeDirectory(context);
         gate = new LeaseGate(context.scheduler(), () -> current);
     }
@@ -153,11 +150,11 @@ public final class Box {
     private RosterPolling.Awaited awaited() {
         Incarnation incarnation = current;
         if (incarnation != null && incarnation.holdings() == null) {
-            return past.isEmpty() ? RosterPolling.Awaited.FIRST_ADMISSION : RosterPolling.Awaited.READMISSION;
+            return past.isEmpty() ? RosterPolling.Awaited.FIRST_ADMISSION : RosterPolling.Awaited.CHANGE;
         }
         return drained == null && (incarnation == null || !incarnation.isUnreachable())
                 ? RosterPolling.Awaited.NOTHING
-                : RosterPolling.Awaited.NEW_HEIRS;
+                : RosterPolling.Awaited.CHANGE;
     }
 
     private void rosterRead() {
@@ -169,34 +166,24 @@ public final class Box {
             }
         } else if (current != null) {
             current.rosterRead();
-        } else if (nameless != null) {
-            nameless.reconsider();
         } else if (claiming == null && !killing && !halted && drained == null) {
-            claimName();
+            claiming = new Scope(context);
+            new NameClaim(claiming.context(), profile.box(), past, this::incarnate).look();
         }
-    }
-
-    private void claimName() {
-        var scope = new Scope(context);
-        claiming = scope;
-        new NameClaim(scope.context(), profile.box(), past, follower.revisionClock(), this::incarnate).look();
-        scope.context().after(NAME_USUALLY_FREE, () -> {
-            nameless = WardenRole.withoutAName(scope, follower, recollection);
-            nameless.reconsider();
-        });
+        warden.reconsider();
+        polling.schedule();
     }
 
     private void stopClaiming() {
         if (claiming != null) {
             claiming.close();
             claiming = null;
-            nameless = null;
         }
     }
 
     private void incarnate(NameClaim.Vacancy vacancy) {
         stopClaiming();
-        var incarnation = new Incarnation(context, profile, vacancy, follower, recollection, apps, new Agent());
+        var incarnation = new Incarnation(context, profile, vacancy, follower, warden, apps, new Agent());
         current = incarnation;
         incarnation.start();
         polling.expectNews();
@@ -251,11 +238,6 @@ public final class Box {
         @Override
         public void expectNewHeirs() {
             polling.expectNews();
-        }
-
-        @Override
-        public void resumed() {
-            polling.outageEnded();
         }
     }
 }

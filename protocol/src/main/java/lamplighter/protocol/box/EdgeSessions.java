@@ -57,8 +57,6 @@ final class EdgeSessions {
     private final RollCall rollCall;
     private @Nullable Session heardLast;
     private LocalTick toldUntil = LocalTick.LONG_AGO;
-    private LocalTick lastHeard;
-    private LocalTick heardSince;
     private long newestCatalog = -1;
 
     EdgeSessions(Scope scope, String incarnation, Speaker speaker) {
@@ -68,8 +66,6 @@ final class EdgeSessions {
         this.speaker = speaker;
         flush = new Debouncer(context, GATHER, this::flush);
         rollCall = new RollCall(context, new ForRollCall());
-        lastHeard = context.now();
-        heardSince = lastHeard;
     }
 
     LinkListener<ToBox> accept(Link<ToEdge> link) {
@@ -89,17 +85,6 @@ final class EdgeSessions {
     /** The edges whose requests cannot reach this box, if it is to blame for that. */
     Set<String> complainants() {
         return rollCall.complainants();
-    }
-
-    private boolean isDeserted() {
-        return context.elapsed(lastHeard, EDGE_SILENT);
-    }
-
-    /** Whether edges have been reaching this box for long enough to have reached every other that they can. */
-    boolean isLongAttended() {
-        return !context.elapsed(lastHeard, Spans.times(EDGE_SILENT, 0.6))
-                && !edges().isEmpty()
-                && context.elapsed(heardSince, EDGE_SILENT);
     }
 
     void send(String edge, ToEdge message) {
@@ -221,11 +206,9 @@ final class EdgeSessions {
                 hangUp();
             } else {
                 if (message instanceof ToBox.Hint asked) {
-                    heardSince = isDeserted() ? context.now() : heardSince;
                     hint = asked.serial();
                     newestCatalog = Math.max(newestCatalog, Objects.requireNonNullElse(asked.catalog(), -1L));
                     hintAt = context.now();
-                    lastHeard = hintAt;
                     owed = true;
                     flush.request();
                     heardLast = this;

@@ -30,14 +30,13 @@ import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
-import lamplighter.protocol.warden.Recollection;
 import lamplighter.protocol.warden.WardenRole;
 import lamplighter.protocol.witness.Vouching;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One life of a box in the fleet, from its first beat to its end. It joins the heart, the lease, the holdings, warden
- * duty and the edges' links, all in one {@link Scope}, so that nothing of it acts after {@link #end}.
+ * One life of a box in the fleet, from its first beat to its end. It joins the beats, the lease, the holdings and
+ * the edges' links, all in one {@link Scope}, so that nothing of it acts after {@link #end}.
  */
 final class Incarnation {
     /** What an incarnation needs from its agent. */
@@ -49,9 +48,6 @@ final class Incarnation {
 
         /** The incarnation cannot go on. The agent calls {@link #end}. */
         void died(String cause);
-
-        /** A lapse has ended. */
-        void resumed();
 
         /** The roster is about to change on this box's account, and no edge may be able to say so. */
         void expectNewHeirs();
@@ -76,7 +72,7 @@ final class Incarnation {
     private final Condition condition;
     private final EdgeSessions edgeSessions;
     private final Vouching vouching;
-    private final WardenRole duty;
+    private final WardenRole warden;
     private Roster known;
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
@@ -89,7 +85,7 @@ final class Incarnation {
             Profile profile,
             NameClaim.Vacancy vacancy,
             RosterFollower follower,
-            Recollection recollection,
+            WardenRole warden,
             Apps apps,
             Agent agent) {
         scope = new Scope(outer);
@@ -104,14 +100,13 @@ final class Incarnation {
         born = context.now();
         known = follower.roster();
 
-        beatWriter = new BeatWriter(context, profile.box(), id, vacancy.tag(), new ForHeart());
+        beatWriter = new BeatWriter(context, profile.box(), id, vacancy.tag(), new ForBeatWriter());
         lease = new Lease(context, new ForLease());
-        reachability = new Reachability(context, beatWriter.grace(), lease, follower);
+        reachability = new Reachability(context, beatWriter, lease, follower);
         condition = new Condition(context, vacancy.strikes());
-        edgeSessions = new EdgeSessions(scope, id, new ForAudience());
+        edgeSessions = new EdgeSessions(scope, id, new ForEdgeSessions());
         vouching = new Vouching(context, profile.pool(), new ForVouching());
-        duty = new WardenRole(
-                scope, follower, profile.box(), id, beatWriter, recollection, edgeSessions::isLongAttended);
+        this.warden = warden;
     }
 
     String id() {
@@ -150,7 +145,6 @@ final class Incarnation {
     void start() {
         apps.leaseExtended(id, LocalTick.LONG_AGO); // The guard can seal it from its first beat on.
         beatWriter.beatSoon();
-        duty.reconsider(); // Under throttling the next read of the roster is far off, and the wardens may be dead.
     }
 
     boolean isUnreachable() {
@@ -176,7 +170,6 @@ final class Incarnation {
         if (roster.epoch() != known.epoch()) {
             follow(roster);
         }
-        duty.reconsider();
     }
 
     void end() {
@@ -203,7 +196,7 @@ final class Incarnation {
             holdings.reconcile();
             vouching.want(roster.settings().witness());
         }
-        if (duty.isOn()) {
+        if (warden.isOn()) {
             edgeSessions.tellAll(); // Edges hear of a new epoch from its writer sooner than from their next poll.
         }
     }
@@ -231,7 +224,7 @@ final class Incarnation {
         }
     }
 
-    private final class ForHeart implements BeatWriter.Body {
+    private final class ForBeatWriter implements BeatWriter.Body {
         @Override
         public Beat compose(long sequence) {
             // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
@@ -306,7 +299,6 @@ final class Incarnation {
                         "serving again after a lapse of %s, with every binding kept"
                                 .formatted(Spans.text(context.now().since(lapsedAt))));
                 apps.thaw();
-                agent.resumed();
             }
             lapsedAt = null;
             reachability.leaseBegan();
@@ -339,7 +331,7 @@ final class Incarnation {
         }
     }
 
-    private final class ForAudience implements EdgeSessions.Speaker {
+    private final class ForEdgeSessions implements EdgeSessions.Speaker {
         @Override
         public LocalTick leaseUntil() {
             return lease.until();
@@ -378,7 +370,7 @@ final class Incarnation {
                     follower.reach(hint.epoch(), hurry);
                 }
                 case ToBox.Vouch vouch -> vouching.received(edge, vouch);
-                case ToBox.Withdrawal withdrawal -> duty.withdrawn(edge, withdrawal);
+                case ToBox.Withdrawal withdrawal -> warden.withdrawn(edge, withdrawal);
                 case ToBox.Hello _ -> {}
             }
         }

@@ -3,8 +3,8 @@ package lamplighter.protocol.box;
 import java.time.Duration;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.BeatWriter;
 import lamplighter.protocol.membership.Lease;
-import lamplighter.protocol.membership.OutageGrace;
 import lamplighter.protocol.ownership.Holdings;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
@@ -15,14 +15,14 @@ final class Reachability {
     private static final Duration LATELY = Timings.LONGEST_LEASE.dividedBy(2);
 
     private final Context context;
-    private final OutageGrace beats;
+    private final BeatWriter beats;
     private final Lease lease;
     private final RosterFollower follower;
 
     private LocalTick runningSince = LocalTick.LONG_AGO;
     private LocalTick inVainSince;
 
-    Reachability(Context context, OutageGrace beats, Lease lease, RosterFollower follower) {
+    Reachability(Context context, BeatWriter beats, Lease lease, RosterFollower follower) {
         this.context = context;
         this.beats = beats;
         this.lease = lease;
@@ -50,7 +50,7 @@ final class Reachability {
     boolean isStuck(Holdings holdings) {
         return (holdings.isStuck() || follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0)
                 && lease.isRunning()
-                && context.elapsed(runningSince.orLater(beats.lastOutage()), LATELY)
+                && context.elapsed(runningSince.orLater(context.bucketHealth().returnedAt()), LATELY)
                 && !context.bucketHealth().throttling(context.now());
     }
 }

@@ -5,130 +5,89 @@ import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Timings;
-import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.detection.Takeover;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 
-/** Reads the roster unprompted: seldom as a rule, and sooner while the box expects news and the bucket has room. */
+/**
+ * Reads the roster unprompted: seldom as a rule, sooner while the box expects news, and always by the moment at which it
+ * would have to {@linkplain Takeover take over}. So no deadline depends on the usual period.
+ */
 final class RosterPolling {
-
     /** What the box is waiting to read. */
     enum Awaited {
         NOTHING,
         FIRST_ADMISSION,
-        READMISSION,
-        NEW_HEIRS
+        /** Its admission after an earlier incarnation, or new heirs for its slots. */
+        CHANGE
     }
-
-    private static final Duration EAGER = Duration.ofMillis(300);
-
-    /** Deaths during an outage are sealed soon after it, and must be known within 15 s of its end. */
-    private static final Duration HURRIED = Duration.ofSeconds(4);
-
-    /** A strained bucket needs this long after an outage for the beats, and wardens seal nobody before then. */
-    private static final Duration BEATS_FIRST = Duration.ofSeconds(8);
 
     private final Scope scope;
     private final Context context;
     private final RosterFollower follower;
+    private final Takeover takeover;
     private final Supplier<Awaited> awaited;
     private final Runnable read;
-
     private Scheduler.Timer next = Scheduler.Timer.NONE;
-    private Duration eager = EAGER;
-    private LocalTick polledAt = LocalTick.LONG_AGO;
-    private long polledEpoch;
-    private LocalTick lastDeparture = LocalTick.LONG_AGO;
-    private LocalTick lastOutage = LocalTick.LONG_AGO;
+    private Duration eager = Timings.LEADERS_LISTING;
+    private double phase = 1;
 
-    RosterPolling(Scope scope, RosterFollower follower, Supplier<Awaited> awaited, Runnable read) {
+    RosterPolling(Scope scope, RosterFollower follower, Takeover takeover, Supplier<Awaited> awaited, Runnable read) {
         this.scope = scope;
         this.context = scope.context();
         this.follower = follower;
+        this.takeover = takeover;
         this.awaited = awaited;
         this.read = read;
     }
 
     void poll() {
-        LocalTick began = context.now();
-        polledAt = began;
         follower.refresh(scope.whileOpen(() -> {
-            if (context.elapsed(began, HURRIED)) {
-                lastOutage = context.now();
-            }
-            noteDepartures();
-            schedule();
+            eager = Spans.min(Timings.MARK_LATE, eager.multipliedBy(2));
+            phase = context.random().nextDouble();
             read.run();
         }));
     }
 
     /** The box expects the roster to change on its account, so it looks soon, and then ever less often. */
     void expectNews() {
-        eager = EAGER;
+        eager = Timings.LEADERS_LISTING.multipliedBy(2);
         schedule();
     }
 
-    void outageEnded() {
-        lastOutage = context.now();
-        schedule();
-    }
-
-    private void noteDepartures() {
-        Roster roster = follower.roster();
-        if (polledEpoch > 0
-                && !roster.departures().isEmpty()
-                && roster.departures().getLast().epoch() > polledEpoch) {
-            lastDeparture = context.now();
-        }
-        polledEpoch = roster.epoch();
-    }
-
-    private void schedule() {
-        next.cancel();
-        LocalTick usual =
-                context.now().plus(Spans.times(period(), context.random().nextDouble(0.9, 1)));
-        next = context.at(beforeTheDeadline(usual), this::poll);
-        eager = Spans.min(Timings.LONGEST_POLL, eager.multipliedBy(2));
-    }
-
-    /** In a brown-out, the deaths of an outage reach the roster only in the last seconds of the 15. */
-    private LocalTick beforeTheDeadline(LocalTick usual) {
-        LocalTick returned = context.bucketHealth().returnedAt();
-        if (context.elapsed(returned, Timings.KNOWN_AFTER_OUTAGE)
-                || !context.bucketHealth().strained(context.now())
-                || context.bucketHealth().choked()
-                || awaited.get() == Awaited.FIRST_ADMISSION) {
-            return usual;
-        }
-        Duration close = follower.roster().timings().closePoll();
-        LocalTick from = returned.plus(BEATS_FIRST);
-        return usual.orEarlier(
-                polledAt.isBefore(from)
-                        ? from.plus(Spans.times(close, context.random().nextDouble()))
-                        : polledAt.plus(close));
-    }
-
-    private Duration period() {
+    /** After each read that the box hears of. */
+    void schedule() {
+        LocalTick last = follower.readAt();
         Timings timings = follower.roster().timings();
-        boolean mayHurry = !context.bucketHealth().throttling(context.now());
-        return switch (awaited.get()) {
-            // The roster does not show how many others are joining too, so its size says nothing of the load.
-            case FIRST_ADMISSION -> mayHurry ? Spans.min(eager, HURRIED) : Timings.LONGEST_POLL;
-            // It still owes the deadlines, and must not sleep through the end of a throttle.
-            case READMISSION -> mayHurry ? Spans.min(eager, HURRIED) : HURRIED;
-            case NEW_HEIRS -> Spans.min(eager, timings.rosterPoll());
-            case NOTHING -> {
-                Duration placed = context.elapsed(lastDeparture, Timings.DETECTION_PROMISE)
-                                || context.bucketHealth().choked()
-                        ? timings.rosterPoll()
-                        : timings.waryPoll();
-                Duration usual = mayHurry && follower.roster().isUnplaced() ? timings.firstPoll() : placed;
-                yield mayHurry && !context.elapsed(lastOutage, Timings.KNOWN_AFTER_OUTAGE)
-                        ? Spans.min(usual, HURRIED)
-                        : usual;
+        Duration close = context.bucketHealth().choked() ? timings.rosterPoll() : timings.closePoll();
+        LocalTick at = last.plus(Spans.times(period(timings, close), 1 - phase / 10));
+        if (follower.damage() == null && !isHeldBack()) {
+            LocalTick takeoverAt = takeover.at();
+            at = at.orEarlier(last.isBefore(takeoverAt) ? takeoverAt : last.plus(close));
+            LocalTick seal = takeover.sealDue();
+            if (seal != null) {
+                at = at.orEarlier(last.isBefore(seal) ? seal.plus(Spans.times(close, phase)) : last.plus(close));
             }
+        }
+        next.cancel();
+        next = context.at(at, this::poll);
+    }
+
+    private Duration period(Timings timings, Duration close) {
+        boolean throttling = context.bucketHealth().throttling(context.now());
+        return switch (awaited.get()) {
+            case FIRST_ADMISSION -> isHeldBack() ? Timings.LONGEST_POLL : eager;
+            case CHANGE -> throttling ? Timings.MARK_LATE : Spans.min(eager, timings.rosterPoll());
+            // Until slots are first placed, edges may not be there yet to hint, and no app is committing.
+            case NOTHING -> follower.roster().isUnplaced() && !throttling ? close : timings.rosterPoll();
         };
+    }
+
+    /** The roster does not show how many others are joining too, so its size says nothing of the load. */
+    private boolean isHeldBack() {
+        return awaited.get() == Awaited.FIRST_ADMISSION
+                && context.bucketHealth().throttling(context.now());
     }
 }

@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every period that the 45 s and 60 s promises depend on, for a fleet of this size under these settings.
  *
- * <p>The slowest case is a lone survivor that was no warden. It notices the silence within {@link #WARDENS_SILENT} and
- * a poll, and then watches each beat for a whole lease. What is left of 60 s goes to seals and claims.
+ * <p>{@link Deadlines} adds them up.
  */
 public record Timings(Settings settings, int boxes) {
     public static final Duration SHORTEST_LEASE = Duration.ofSeconds(2);
@@ -16,18 +15,32 @@ public record Timings(Settings settings, int boxes) {
     /** The lease of a fleet whose beats fit the budget: the shortest that rides out an outage of 5 s. */
     private static final Duration USUAL_LEASE = Duration.ofSeconds(8);
 
-    /** How often the first warden rewrites the roster, changed or not, to show that it is at work. */
-    public static final Duration PULSE = Duration.ofSeconds(3);
-    /** A roster older than this has lost its wardens, and any box takes over. */
-    public static final Duration WARDENS_SILENT = Duration.ofSeconds(8);
+    /** How often the first warden lists the beats. A lease is watched from the listing that first shows its beat. */
+    public static final Duration LEADERS_LISTING = Duration.ofMillis(150);
+
+    /** How often the other wardens do, and how often each reads the roster. */
+    public static final Duration BACKUPS_LISTING = Duration.ofMillis(500);
+
+    /** While the bucket works, a live box's beat shows within this long of falling due. */
+    public static final Duration BEAT_SLACK = Duration.ofSeconds(1);
+
+    /** How often the first warden renews the roster's progress mark. */
+    public static final Duration MARK_PERIOD = Duration.ofSeconds(3);
+
+    /** A mark this old is late. The difference allows for a slow write. */
+    public static final Duration MARK_LATE = Duration.ofSeconds(5);
+
+    /** The last box in rank takes over this long after the wardens' work is late. */
+    public static final Duration LONGEST_PATIENCE = Duration.ofSeconds(6);
+
+    /** The longest that a change to the roster waits for the heirs of the one before it. */
+    public static final Duration LONGEST_BATCH = Duration.ofSeconds(2);
 
     public static final Duration LONGEST_POLL = Duration.ofSeconds(10);
     /** Every box knows of a death this long after the last beat. */
     public static final Duration DETECTION_PROMISE = Duration.ofSeconds(45);
     /** Or this long after an outage, where that is later. */
     public static final Duration KNOWN_AFTER_OUTAGE = Duration.ofSeconds(15);
-
-    private static final Duration TIME_TO_SEAL_ALL = Duration.ofSeconds(5);
 
     /** Local clocks may run this much fast or slow, so two of them may differ by twice as much. */
     private static final double CLOCK_RATE_ERROR = 0.005;
@@ -39,8 +52,6 @@ public record Timings(Settings settings, int boxes) {
 
     private static final double BUDGET_SHARE_OF_THROTTLED_BEATS = 0.04;
     private static final double BUDGET_SHARE_OF_POLLS = 0.03;
-    private static final double BUDGET_SHARE_OF_WARY_POLLS = 0.05;
-    private static final double BUDGET_SHARE_OF_FIRST_POLLS = 0.1;
     private static final double BUDGET_SHARE_OF_CLOSE_POLLS = 0.15;
     private static final double BUDGET_SHARE_OF_INSISTENCE = 0.6;
     private static final Duration LEAST_INSISTENCE = Duration.ofMillis(250);
@@ -48,13 +59,6 @@ public record Timings(Settings settings, int boxes) {
     private static final Duration STALLED_COPY = Duration.ofMillis(400);
 
     private static final double USABLE_BUDGET = 0.88;
-
-    static {
-        Duration slowest = WARDENS_SILENT.plus(LONGEST_POLL).plus(LONGEST_LEASE).plus(TIME_TO_SEAL_ALL);
-        if (slowest.compareTo(DETECTION_PROMISE) > 0) {
-            throw new IllegalStateException("a lone survivor would need " + slowest + " to declare the others dead");
-        }
-    }
 
     /** The lease that a box states while the bucket is well. */
     public Duration lease() {
@@ -100,17 +104,7 @@ public record Timings(Settings settings, int boxes) {
         return pollWithin(BUDGET_SHARE_OF_POLLS);
     }
 
-    /** The same, while boxes are leaving. Wardens may be among them, and a death is then declared late. */
-    public Duration waryPoll() {
-        return pollWithin(BUDGET_SHARE_OF_WARY_POLLS);
-    }
-
-    /** The same, until slots are first placed. Edges may not be there yet to hint, and no app is committing. */
-    public Duration firstPoll() {
-        return pollWithin(BUDGET_SHARE_OF_FIRST_POLLS);
-    }
-
-    /** The same, as a deadline nears in a brown-out. Together with the beats it fits in a third of the budget. */
+    /** The same, once a seal is due. Together with the beats it fits in a third of the budget. */
     public Duration closePoll() {
         return pollWithin(BUDGET_SHARE_OF_CLOSE_POLLS);
     }
@@ -128,6 +122,14 @@ public record Timings(Settings settings, int boxes) {
     private Duration pollWithin(double shareOfBudget) {
         Duration affordable = Spans.ofSeconds(boxes / (shareOfBudget * settings.budget()));
         return Spans.min(LONGEST_POLL, Spans.max(Duration.ofSeconds(1), affordable));
+    }
+
+    /**
+     * How long a box of that rank, from 0, leaves late work to those before it. The number of boxes that have stepped in
+     * doubles every 0.6 s, or faster in a fleet of over a thousand.
+     */
+    public Duration patience(int rank) {
+        return Spans.times(LONGEST_PATIENCE, Math.min(1, Math.log1p(rank) / Math.log(Math.max(1024, boxes))));
     }
 
     /** How long the bucket must have worked since a beat fell due, for every live box to have got one through. */

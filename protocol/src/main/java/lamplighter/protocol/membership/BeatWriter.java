@@ -1,7 +1,5 @@
 package lamplighter.protocol.membership;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -28,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A resend is a new beat on the same condition, so that the one which lands after an outage is young enough to
  * serve on. At most one of them lands, and which one settles them all. Until then the box obeys each.
  */
-public final class BeatWriter implements BucketContact {
+public final class BeatWriter {
     /** What the writer needs from its incarnation. */
     public interface Body {
         Beat compose(long sequence);
@@ -57,7 +55,6 @@ public final class BeatWriter implements BucketContact {
     }
 
     private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO, null);
-    private static final Duration WARDENS_PERIOD = Duration.ofSeconds(1);
     private static final Duration LEAST_GAP = Duration.ofMillis(100);
     private static final int UNSETTLED_KEPT = 64;
 
@@ -65,7 +62,7 @@ public final class BeatWriter implements BucketContact {
     private final String box;
     private final String incarnation;
     private final Body body;
-    private final OutageGrace grace = new OutageGrace();
+
     private final LocalTick born;
 
     private final SupersededBeats strays = new SupersededBeats();
@@ -81,12 +78,12 @@ public final class BeatWriter implements BucketContact {
 
     private Scheduler.Timer step = Scheduler.Timer.NONE;
     private @Nullable LocalTick roundBegan;
-    private boolean throttled;
+
     private boolean reading;
     /** The first beat to say all that there is to say. */
     private long firstWithNews;
 
-    private boolean onDuty;
+    private LocalTick lastLanded = LocalTick.LONG_AGO;
 
     public BeatWriter(Context context, String box, String incarnation, @Nullable ETag replaces, Body body) {
         this.context = context;
@@ -106,22 +103,8 @@ public final class BeatWriter implements BucketContact {
         }
     }
 
-    @Override
-    public void onDuty(boolean duty) {
-        onDuty = duty;
-        if (duty) {
-            beatSoon();
-        }
-    }
-
-    @Override
-    public boolean isReady() {
-        return acknowledgedSequence > 0;
-    }
-
-    @Override
-    public OutageGrace grace() {
-        return grace;
+    public LocalTick lastLanded() {
+        return lastLanded;
     }
 
     /** The earliest that anyone may seal this incarnation, whichever of its beats the bucket holds. */
@@ -195,7 +178,7 @@ public final class BeatWriter implements BucketContact {
                 switch (result) {
                     case PutResult.Applied applied -> landed(sent, applied.tag());
                     case PutResult.Refused _ -> readBack();
-                    case Failure failure -> throttled |= failure.kind() == Failure.Kind.THROTTLED;
+                    case Failure _ -> {}
                 }
             }
         });
@@ -237,10 +220,7 @@ public final class BeatWriter implements BucketContact {
 
     private void landed(long landed, ETag newTag) {
         LocalTick now = context.now();
-        grace.beatLanded(
-                requireNonNull(roundBegan),
-                now,
-                throttled || context.bucketHealth().throttledLately(now));
+        lastLanded = now;
         step.cancel();
         tag = newTag;
         if (acknowledgedSequence == 0) {
@@ -256,7 +236,7 @@ public final class BeatWriter implements BucketContact {
         strictestUnsettled = null;
         unsettledWitnesses.clear();
         roundBegan = null;
-        throttled = false;
+
         step = context.at(acknowledged.sent().plus(hasNews ? LEAST_GAP : period(now)), this::beat);
         body.termsChanged();
     }
@@ -265,8 +245,6 @@ public final class BeatWriter implements BucketContact {
         Duration usual =
                 Timings.beatPeriod(acknowledged.lease(), context.bucketHealth().throttling(now));
         // Boxes that resumed together after an outage drift apart again.
-        return Spans.times(
-                onDuty ? Spans.min(usual, WARDENS_PERIOD) : usual,
-                context.random().nextDouble(0.95, 1.05));
+        return Spans.times(usual, context.random().nextDouble(0.95, 1.05));
     }
 }

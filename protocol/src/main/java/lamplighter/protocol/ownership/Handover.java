@@ -158,7 +158,7 @@ final class Handover {
         if (self == null) {
             return null;
         }
-        List<Member> untried = Fitness.of(ownership.roster(), _ -> false, true).fit().stream()
+        List<Member> untried = Fitness.of(ownership.roster(), _ -> false).fit().stream()
                 .filter(member -> !member.box().equals(self.box()) && !tried.contains(member.box()))
                 .toList();
         List<Member> elsewhere = untried.stream()

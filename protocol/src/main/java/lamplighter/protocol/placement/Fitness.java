@@ -27,9 +27,8 @@ public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> le
 
     /**
      * @param overdue members whose beats are late, and which may be the next to be sealed
-     * @param edgesExist whether this box has been hearing from edges; if not, others' complaints say nothing about them
      */
-    public static Fitness of(Roster roster, Predicate<Member> overdue, boolean edgesExist) {
+    public static Fitness of(Roster roster, Predicate<Member> overdue) {
         List<Member> all = roster.members();
         Predicate<Member> unwell = member -> member.state() == BoxState.UNWELL;
         boolean checkIsBad = 2 * all.stream().filter(unwell).count() > all.size();

@@ -3,6 +3,8 @@ package lamplighter.protocol.roster;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -13,7 +15,6 @@ import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
-import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,14 @@ public final class RosterFollower {
     private @Nullable ETag tag;
 
     private boolean haltSent;
-    private String proposed = "";
-    private boolean keptHere;
-    private StoreTime modified = new StoreTime(0);
+
     private StoreTime storeNow = new StoreTime(0);
     private StoreTime lastRead = new StoreTime(0);
-    private LocalTick revisedAt;
-    private LocalTick answeredAt = LocalTick.LONG_AGO;
+
+    private LocalTick readBegan = LocalTick.LONG_AGO;
+    private LocalTick readAt = LocalTick.LONG_AGO;
+    private LocalTick lastReadBegan = LocalTick.LONG_AGO;
+    private ProgressMark.Seen mark = ProgressMark.Seen.NONE;
 
     /** @param changed runs when the roster has a new epoch, or damage is found or cleared */
     public RosterFollower(Context context, Runnable changed) {
@@ -52,7 +54,6 @@ public final class RosterFollower {
         this.changed = changed;
         reader = new RosterReader(context, this::roster);
         reads = new ReadQueue(context, this::readHead);
-        revisedAt = context.now();
     }
 
     /** The newest roster seen, {@link Roster#EMPTY} before the first. Any thread may ask. */
@@ -82,17 +83,19 @@ public final class RosterFollower {
         return stamp.since(lastRead).abs().plus(StoreTime.WOBBLE).compareTo(Timings.LONGEST_LEASE) >= 0;
     }
 
-    /**
-     * How long no warden had written the roster when it was last read, by the store's stamps or by our own watching. A
-     * stamp from the future counts as old, or a step back of the store's clock would hide the wardens' death.
-     */
-    public Duration age() {
-        return Spans.max(storeNow.since(modified).abs(), answeredAt.since(revisedAt));
+    /** The progress mark in {@link #head}. A head without one counts as a mark of its own time that names nobody. */
+    public ProgressMark.Seen mark() {
+        return mark;
     }
 
-    /** Whether the last warden to write the roster was this node. */
-    public boolean isKeptHere() {
-        return keptHere;
+    /** When the last read was answered. */
+    public LocalTick readAt() {
+        return readAt;
+    }
+
+    /** Whether a read that began after that moment has been answered. */
+    public boolean hasReadSince(LocalTick moment) {
+        return moment.isBefore(lastReadBegan);
     }
 
     /** For how long a read has been going unanswered. */
@@ -143,7 +146,7 @@ public final class RosterFollower {
 
     /** As above, for a successor of {@link #head}. */
     public void propose(RosterHead next, Consumer<Boolean> landed) {
-        proposed = next.writes().getLast();
+
         ConditionalWrite.start(context, new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next)), outcome -> {
             if (outcome instanceof ConditionalWrite.Landed(ETag newTag, StoreTime now)) {
                 if (damage == null && next.revision() > requireNonNull(head).revision()) {
@@ -170,6 +173,7 @@ public final class RosterFollower {
 
     private void readHead() {
         RosterHead known = head;
+        readBegan = context.now();
         reader.head(tag, reading -> {
             switch (reading) {
                 case RosterReader.Read(RosterHead read, GetResult.Found found, LocalTick began) -> {
@@ -224,10 +228,9 @@ public final class RosterFollower {
 
     private void adopt(RosterHead read, Roster next, ETag newTag, StoreTime at) {
         boolean news = next.epoch() != roster.epoch() || damage != null;
-        if (head == null || damage != null || read.showsWardenSince(head)) {
-            modified = at;
-            revisedAt = context.now();
-            keptHere = read.writes().getLast().equals(proposed);
+        ProgressMark progress = Objects.requireNonNullElse(read.progress(), new ProgressMark(at, List.of()));
+        if (!progress.equals(mark.mark())) {
+            mark = progress.seen(context.now(), storeNow, lastReadBegan);
         }
         head = read;
         tag = newTag;
@@ -271,7 +274,8 @@ public final class RosterFollower {
     }
 
     private void finish() {
-        answeredAt = context.now();
+        readAt = context.now();
+        lastReadBegan = readBegan;
         lastRead = storeNow;
         reads.finished();
     }

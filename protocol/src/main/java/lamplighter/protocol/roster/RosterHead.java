@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * The roster as stored: the recent changes, and a snapshot for a reader that is further behind than they reach. So a
  * box that keeps up fetches what changed, not the whole fleet.
  *
- * @param revision rises with every write, pulses included
+ * @param revision rises with every write
  * @param writes names the last few writes, this one last, so that a reader can tell a successor from a rival history
  * @param epoch the epoch that the last change made
  * @param snapshot null while the changes reach back to a fresh start
+ * @param progress null until a warden has written one, and after a write by release 0.3.0
  */
 public record RosterHead(
         String cluster,
@@ -27,7 +28,8 @@ public record RosterHead(
         List<String> writes,
         long epoch,
         @Nullable Snapshot snapshot,
-        List<Step> steps) {
+        List<Step> steps,
+        @Nullable ProgressMark progress) {
     public static final String KEY = "roster";
     public static final String SNAPSHOTS = "rosters/";
 
@@ -81,18 +83,24 @@ public record RosterHead(
      */
     public static RosterHead fresh(String cluster, String write, StoreTime now, Change restart) {
         long first = requireNonNull(restart.floor()) + 1;
-        return new RosterHead(cluster, first - 1, first, List.of(write), first, null, List.of(new Step(now, restart)));
+        return new RosterHead(
+                cluster, first - 1, first, List.of(write), first, null, List.of(new Step(now, restart)), null);
     }
 
     /** The same roster under a new revision. */
-    public RosterHead pulsed(String newWrite) {
-        return new RosterHead(cluster, floor, revision + 1, writesWith(newWrite), epoch, snapshot, steps);
+    public RosterHead rewritten(String newWrite) {
+        return new RosterHead(cluster, floor, revision + 1, writesWith(newWrite), epoch, snapshot, steps, progress);
+    }
+
+    public RosterHead marked(ProgressMark mark) {
+        return new RosterHead(cluster, floor, revision, writes, epoch, snapshot, steps, mark);
     }
 
     public RosterHead with(Change change, String newWrite, StoreTime now) {
         var longer = new ArrayList<>(steps);
         longer.add(new Step(now, change));
-        return new RosterHead(cluster, floor, revision + 1, writesWith(newWrite), epoch + 1, snapshot, longer);
+        return new RosterHead(
+                cluster, floor, revision + 1, writesWith(newWrite), epoch + 1, snapshot, longer, progress);
     }
 
     /** Points at the snapshot, and drops the changes that it covers and that every poller has had time to see. */
@@ -103,7 +111,14 @@ public record RosterHead(
             dropped++;
         }
         return new RosterHead(
-                cluster, floor, revision, writes, epoch, base, List.copyOf(steps.subList(dropped, steps.size())));
+                cluster,
+                floor,
+                revision,
+                writes,
+                epoch,
+                base,
+                List.copyOf(steps.subList(dropped, steps.size())),
+                progress);
     }
 
     /** False if the two cannot be versions of one history: the bucket went back, and was then written again. */
@@ -114,15 +129,6 @@ public record RosterHead(
                 : epoch >= other.epoch
                         && (ahead >= writes.size()
                                 || writes.get(writes.size() - 1 - (int) ahead).equals(other.writes.getLast()));
-    }
-
-    /** Whether any write since was a warden's. Operators' do not count, or a busy one would hide the wardens' death. */
-    boolean showsWardenSince(RosterHead earlier) {
-        long changes = epoch - earlier.epoch;
-        return revision - earlier.revision != changes
-                || changes >= steps.size()
-                || steps.subList(steps.size() - (int) changes, steps.size()).stream()
-                        .anyMatch(step -> step.change().left() != null);
     }
 
     private List<String> writesWith(String write) {

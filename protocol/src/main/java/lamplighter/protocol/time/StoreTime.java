@@ -8,8 +8,11 @@ import java.time.Instant;
 /** Stamped by the store, often in whole seconds; comparable across boxes. */
 public record StoreTime(@JsonValue long epochMillis) {
 
+    /** Most stores give whole seconds. */
+    public static final Duration GRAIN = Duration.ofSeconds(1);
+
     /** Rounding, and front ends that disagree, put two readings of the store's clock out by up to this much. */
-    public static final Duration WOBBLE = Duration.ofSeconds(2);
+    public static final Duration WOBBLE = GRAIN.multipliedBy(2);
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public StoreTime {}

@@ -7,6 +7,8 @@ import java.util.List;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.detection.BeatScanner;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.placement.Levelling;
 import lamplighter.protocol.roster.Change;
@@ -26,15 +28,15 @@ final class Rebalancer {
     private static final int REQUESTS_PER_ORPHAN = 3;
 
     private final Context context;
-    private final BeatScanner watch;
+    private final BeatScanner scanner;
     private LocalTick lastStep;
     private LocalTick lastDrain = LocalTick.LONG_AGO;
     private LocalTick movesDone = LocalTick.LONG_AGO;
     private boolean levelling;
 
-    Rebalancer(Context context, BeatScanner watch) {
+    Rebalancer(Context context, BeatScanner scanner) {
         this.context = context;
-        this.watch = watch;
+        this.scanner = scanner;
         lastStep = context.now();
     }
 
@@ -68,19 +70,16 @@ final class Rebalancer {
         var pinned = new HashSet<Integer>();
         var informed = new ArrayList<Levelling.Transfer>();
         for (Levelling.Transfer transfer : transfers) {
-            ObservedBeat giver = watch.of(transfer.from().box());
-            ObservedBeat.Read read = giver.read;
-            if (read != null && read.beat() != null && !context.elapsed(read.at(), BUSY_LIST_GOOD_FOR)) {
+            Beat giver = scanner.recent(transfer.from().box(), BUSY_LIST_GOOD_FOR);
+            if (giver != null) {
                 if (informed.size() < most) {
-                    busy.addAll(read.beat().load().busy());
+                    busy.addAll(giver.load().busy());
                     // A move would cut an app's streams, or send one that has just been moved for failing round again.
-                    read.beat().load().apps().stream()
+                    giver.load().apps().stream()
                             .filter(app -> app.lasting() > 0 || app.trouble() != null)
                             .forEach(app -> pinned.add(app.slot()));
                     informed.add(transfer);
                 }
-            } else {
-                watch.read(giver);
             }
         }
         if (informed.isEmpty()) {

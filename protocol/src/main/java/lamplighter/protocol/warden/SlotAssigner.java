@@ -2,11 +2,10 @@ package lamplighter.protocol.warden;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.cluster.Timings;
-import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.detection.BeatScanner;
+import lamplighter.protocol.detection.BeatTable;
 import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.placement.Placement;
 import lamplighter.protocol.roster.Change;
@@ -23,21 +22,19 @@ final class SlotAssigner {
     private static final Duration LONGEST_SETTLING = Duration.ofSeconds(15);
 
     private final Context context;
-    private final BeatScanner watch;
+    private final BeatTable table;
     private final PendingAssignments pendingAssignments;
     private final Rebalancer rebalancer;
-    private final BooleanSupplier edgesExist;
 
     private LocalTick lastJoin;
     private @Nullable LocalTick settlingSince;
     private int admissions;
 
-    SlotAssigner(Context context, BeatScanner watch, Roster roster, BooleanSupplier edgesExist) {
+    SlotAssigner(Context context, BeatTable table, BeatScanner scanner, Roster roster) {
         this.context = context;
-        this.watch = watch;
-        this.edgesExist = edgesExist;
-        pendingAssignments = new PendingAssignments(context, watch);
-        rebalancer = new Rebalancer(context, watch);
+        this.table = table;
+        pendingAssignments = new PendingAssignments(context, table);
+        rebalancer = new Rebalancer(context, scanner);
         admissions = roster.admissions();
         lastJoin = context.now();
     }
@@ -56,11 +53,11 @@ final class SlotAssigner {
         if (isSettling(next)) {
             return new int[0];
         }
-        Timings timings = next.timings();
+
         // The first heirs are named from the whole fleet. Boxes that have just come through the throttle beat slowly.
-        Predicate<Member> overdue = member -> !next.isUnplaced() && watch.isOverdue(member, timings);
-        Fitness fitness = Fitness.of(next, overdue, edgesExist.getAsBoolean());
-        int[] heirs = Placement.heirs(next, fitness, pendingAssignments.stranded(next, overdue));
+        Predicate<Member> overdue = member -> !next.isUnplaced() && table.isOverdue(member);
+        Fitness fitness = Fitness.of(next, overdue);
+        int[] heirs = Placement.heirs(next, fitness, pendingAssignments.stranded(next));
         rebalancer.note(members);
         return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
     }
@@ -71,10 +68,8 @@ final class SlotAssigner {
             return false;
         }
         settlingSince = settlingSince == null ? context.now() : settlingSince;
-        boolean joining = next.admissions() != admissions
-                || watch.observedBeats().stream()
-                        .anyMatch(observed -> observed.signal == Beat.JOINING && watch.member(observed.box) == null)
-                || !context.elapsed(lastJoin, JOINS_SETTLED);
+        boolean joining =
+                next.admissions() != admissions || table.hasJoiners() || !context.elapsed(lastJoin, JOINS_SETTLED);
         return joining && !context.elapsed(settlingSince, LONGEST_SETTLING);
     }
 }

@@ -1,71 +1,69 @@
 package lamplighter.protocol.warden;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Debouncer;
 import lamplighter.protocol.Scope;
-import lamplighter.protocol.membership.OutageGrace;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.detection.BeatCollector;
+import lamplighter.protocol.detection.BeatScanner;
+import lamplighter.protocol.detection.BeatTable;
+import lamplighter.protocol.detection.Sealer;
+import lamplighter.protocol.detection.Takeover;
+import lamplighter.protocol.placement.Wardens;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.witness.Withdrawals;
+import org.jspecify.annotations.Nullable;
 
-/** One spell of warden duty: sweeps the beats, and after each piece of news lets the sealer and the registrar act. */
+/** One spell of warden duty: lists the beats, and after each piece of news lets the sealer and the roster's writer act. */
 final class WardenLoop {
-    private static final Duration LEADERS_SWEEP = Duration.ofMillis(250);
-    private static final Duration BACKUPS_SWEEP = Duration.ofMillis(500);
-    private static final Duration DEFERENCE_PER_RANK = Duration.ofMillis(400);
-    private static final Duration STALLED = Duration.ofSeconds(4);
-    private static final Duration NOTE_EVERY = Duration.ofSeconds(1);
     /** News that arrives together is judged together. */
     private static final Duration GATHER = Duration.ofMillis(3);
 
     private final Scope scope;
     private final Context context;
     private final RosterFollower follower;
+    private final BeatTable table;
+    private final Takeover takeover;
+    private final Runnable listed;
     private final Debouncer review;
-    private final BeatScanner watch;
+    private final BeatScanner scanner;
     private final Sealer sealer;
-    private final RosterWriter rosterWriter;
-    private final Recollection recollection;
-    private final OutageGrace grace;
-    private final Logbook logbook;
+    private final RosterWriter writer;
     private int rank;
-    private LocalTick sweptAt = LocalTick.LONG_AGO;
-    private LocalTick notedAt = LocalTick.LONG_AGO;
+    private @Nullable LocalTick listedAt;
     private Scheduler.Timer alarm = Scheduler.Timer.NONE;
 
+    /** @param listed runs after each listing, and may end this loop */
     WardenLoop(
             Context outer,
             RosterFollower follower,
-            String self,
-            OutageGrace grace,
-            Recollection recollection,
+            BeatTable table,
+            Takeover takeover,
             Withdrawals withdrawals,
-            BooleanSupplier edgesExist) {
+            Runnable listed) {
         scope = new Scope(outer);
         context = scope.context();
         this.follower = follower;
-        this.recollection = recollection;
-        this.grace = grace;
+        this.table = table;
+        this.takeover = takeover;
+        this.listed = listed;
+        rank = takeover.rank();
         review = new Debouncer(context, GATHER, this::review);
-        watch = new BeatScanner(context, follower, recollection, this::reviewSoon);
-        sealer = new Sealer(context, watch, grace, withdrawals, self);
-        rosterWriter = new RosterWriter(scope, follower, watch, edgesExist, this::reviewSoon);
-        logbook = new Logbook(context, watch);
-        context.scheduler().execute(this::sweep);
+        scanner = new BeatScanner(context, follower, table, () -> rank, this::reviewSoon);
+        sealer = new Sealer(context, follower, table, scanner, withdrawals);
+        writer = new RosterWriter(scope, follower, table, scanner, this::reviewSoon);
+        context.scheduler().execute(this::list);
     }
 
-    void rank(int newRank) {
-        rank = newRank;
-        reviewSoon();
+    /** Whether it stands in for a warden that is dead, or for wardens that live and do nothing. */
+    boolean isNeeded() {
+        return rank < Wardens.COUNT || writer.wroteTheMark();
     }
 
     void end() {
-        if (hasSwept()) {
-            recollection.learnFrom(watch, context.now());
-        }
         scope.close();
     }
 
@@ -73,52 +71,38 @@ final class WardenLoop {
         review.request();
     }
 
-    private boolean leads() {
-        return rosterWriter.leads(rank);
-    }
-
-    private boolean hasSwept() {
-        return !sweptAt.equals(LocalTick.LONG_AGO);
-    }
-
-    /**
-     * A warden that cannot list, read or seal, or earn its grace, must not keep the others away with its pulse. Under a
-     * throttle they would do no better, and would add to the load.
-     */
-    private boolean isAtWork() {
-        boolean stalled = context.elapsed(sweptAt, STALLED)
-                || context.elapsed(grace.lastLanded(), STALLED)
-                || watch.isStalledFor(STALLED);
-        return !stalled || context.bucketHealth().throttling(context.now());
-    }
-
-    private void sweep() {
+    private void list() {
         LocalTick began = context.now();
-        follower.poll();
-        watch.sweep(() -> {
-            if (!hasSwept()) {
-                recollection.tell(watch);
+        if (context.elapsed(follower.readAt(), Timings.BACKUPS_LISTING)) {
+            follower.poll();
+        }
+        scanner.list(() -> {
+            listedAt = context.now();
+            rank = takeover.rankAmongTheLiving();
+            if (rank == 0) {
+                BeatCollector.collect(context, table, scanner);
             }
-            if (context.elapsed(notedAt, NOTE_EVERY)) {
-                notedAt = context.now();
-                recollection.learnFrom(watch, context.now());
-            }
-            logbook.compare();
-            sweptAt = context.now();
-            if (leads()) {
-                BeatCollector.collect(context, watch);
-            }
-            context.at(began.plus(leads() ? LEADERS_SWEEP : BACKUPS_SWEEP), this::sweep);
+            context.at(began.plus(rank == 0 ? Timings.LEADERS_LISTING : Timings.BACKUPS_LISTING), this::list);
+            listed.run();
         });
     }
 
     private void review() {
-        Duration deference = leads() ? Duration.ZERO : DEFERENCE_PER_RANK.multipliedBy(rank);
-        LocalTick next = sealer.review(follower.roster().timings(), deference);
-        alarm.cancel();
-        alarm = context.at(next, this::reviewSoon);
-        if (hasSwept()) {
-            rosterWriter.review(rank, isAtWork());
+        if (listedAt == null) {
+            return;
         }
+        table.rosterRead();
+        Timings timings = follower.roster().timings();
+        LocalTick next = sealer.review(timings.grace(), timings.patience(rank));
+        alarm.cancel();
+        alarm = next == null ? Scheduler.Timer.NONE : context.at(next, this::reviewSoon);
+
+        LocalTick markDue = rank == 0 || writer.wroteTheMark()
+                ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD)
+                : takeover.markDue();
+        // A warden that can no longer list knows of no progress.
+        boolean renewMark =
+                context.elapsed(markDue, timings.patience(rank)) && !context.elapsed(listedAt, Timings.MARK_LATE);
+        writer.review(rank, renewMark);
     }
 }

@@ -63,7 +63,7 @@ class PlacementTest {
         Roster bereft = before.next(leaving(before, List.of(before.member(1))));
 
         Roster after = withHeirs(
-                bereft, Placement.heirs(bereft, Fitness.of(bereft, member -> member.number() == 2, true), Set.of()));
+                bereft, Placement.heirs(bereft, Fitness.of(bereft, member -> member.number() == 2), Set.of()));
 
         assertThat(load(after, 2)).isEqualTo(100);
     }
@@ -73,7 +73,7 @@ class PlacementTest {
         Roster roster = placed(9, 900);
         int silent = roster.heirNumber(7);
 
-        int[] pairs = Placement.heirs(roster, Fitness.of(roster, member -> member.number() == silent, true), Set.of(7));
+        int[] pairs = Placement.heirs(roster, Fitness.of(roster, member -> member.number() == silent), Set.of(7));
 
         assertThat(pairs).hasSize(2).startsWith(7);
         assertThat(pairs[1]).isNotEqualTo(silent);
@@ -83,7 +83,7 @@ class PlacementTest {
     void nothingMovesForABoxThatWasLateWhenAThirdOfTheFleetDied() {
         Roster before = placed(60, 1200);
         Roster lost = before.next(leaving(before, before.members().subList(40, 60)));
-        Fitness oneLate = Fitness.of(lost, member -> member.number() == 1, true);
+        Fitness oneLate = Fitness.of(lost, member -> member.number() == 1);
 
         Roster after = withHeirs(lost, Placement.heirs(lost, oneLate, Set.of()));
 

@@ -45,7 +45,7 @@ class RosterHeadTest {
 
     @Test
     void aRestoredRosterThatWasWrittenAgainIsNoSuccessor() {
-        RosterHead rival = first.with(Change.opening(3, null), "x2", NOON).pulsed("x3");
+        RosterHead rival = first.with(Change.opening(3, null), "x2", NOON).rewritten("x3");
 
         assertThat(rival.mayFollow(second)).isFalse();
         assertThat(rival.mayFollow(first)).isTrue();

@@ -40,6 +40,8 @@ final class DeathKnownIn45 extends Checker {
     /** A call that was lost in a cut is sent again within 2.5 s. */
     private static final long READ_AFTER_A_CUT = 3 * SECOND;
 
+    private static final long TOO_YOUNG_TO_DATE = 3 * SECOND;
+
     private record Admitted(Member member, IncarnationHistory life) {}
 
     /** Everyone who was ever admitted, until no box can still believe in them. */
@@ -126,13 +128,13 @@ final class DeathKnownIn45 extends Checker {
         return Math.min(history.firstBeatOf(agent), firstInTouch.getOrDefault(agent, Long.MAX_VALUE));
     }
 
-    /** A beat is dated from reads of the roster that lie up to one deadline before it, if its writer has seen a pulse. */
+    /** A beat is dated from reads of the roster that lie up to one deadline before it, if its writer has seen a mark. */
     private boolean canDate(BoxMachine box, IncarnationHistory dead) {
         long lastBeat = dead.lastBeatAt();
         long since = lastBeat - DEADLINE;
         Map.Entry<Long, Long> spell =
                 spellsInTouch.getOrDefault(box, new TreeMap<>()).floorEntry(since);
-        return history.firstBeatOf(dead.agent()) < lastBeat - Timings.PULSE.toNanos()
+        return history.firstBeatOf(dead.agent()) < lastBeat - TOO_YOUNG_TO_DATE
                 && !dead.isBeatLost()
                 && !forgot(box, lastBeat)
                 && spell != null

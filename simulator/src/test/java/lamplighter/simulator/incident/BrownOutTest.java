@@ -50,13 +50,12 @@ class BrownOutTest extends Incident {
     }
 
     @Test
-    void aSecondDeathIsKnownSoonerThanTheFirst() {
+    void eachDeathIsKnownToAllWithinLessThanAUsualPoll() {
         bystanders().getFirst().powerOff();
-        double first = lagOfTheLastBox(BOXES - 1);
+        assertThat(lagOfTheLastBox(BOXES - 1)).isLessThan(5.7);
 
         bystanders().getLast().powerOff();
-
-        assertThat(lagOfTheLastBox(BOXES - 2)).isLessThan(first - 1.5);
+        assertThat(lagOfTheLastBox(BOXES - 2)).isLessThan(5.7);
     }
 
     @Test

@@ -38,9 +38,13 @@ class PlannedMoveTest extends Incident {
         fleet.addBox(busy.pool(), 1);
         keepAllAwake(120);
 
+        for (int second = 0; second < 120 && heir() != busy; second++) {
+            keepAllAwake(1);
+        }
+
         assertThat(count(Event.REBALANCING)).isPositive();
         assertThat(count(Event.RELEASED)).isZero();
-        runUntil(() -> heir() == busy);
+        assertThat(heir()).isSameAs(busy);
 
         runUntil(() -> count(Event.RELEASED) == 2); // The apps have fallen asleep.
     }

@@ -1,4 +1,4 @@
-package lamplighter.protocol.warden;
+package lamplighter.protocol.detection;
 
 import java.time.Duration;
 import lamplighter.protocol.Context;
@@ -12,22 +12,23 @@ import lamplighter.protocol.membership.Beat;
  * waits for the delete. One that lands very late can still remove a live beat. That costs the box a restart, never a right
  * answer: see {@link Sealer}, {@link MembershipDiff} and {@link Lease}.
  */
-final class BeatCollector {
+public final class BeatCollector {
     private static final Duration KEEP_SEALED = Duration.ofMinutes(2);
-    private static final int MOST_PER_SWEEP = 16;
+    private static final int MOST_PER_LISTING = 16;
 
     private BeatCollector() {}
 
-    static void collect(Context context, BeatScanner watch) {
-        watch.observedBeats().stream()
-                .filter(observed -> isGarbage(watch, observed))
-                .limit(MOST_PER_SWEEP)
+    public static void collect(Context context, BeatTable table, BeatScanner scanner) {
+        table.all().stream()
+                .filter(observed ->
+                        isGarbage(observed) && table.member(observed.box) == null && !scanner.isBusyWith(observed))
+                .limit(MOST_PER_LISTING)
                 .forEach(observed -> {
                     Beat beat = observed.beat();
                     if (!observed.isRead()) {
-                        watch.read(observed);
+                        scanner.read(observed);
                     } else if (beat != null && beat.isSealed()) {
-                        watch.rewrite(observed, beat.collected(context.uniqueId()), () -> {
+                        scanner.rewrite(observed, beat.collected(context.uniqueId()), () -> {
                             context.report(Event.BEAT_COLLECTED, "deleting the sealed beat of " + observed.box);
                             context.bucket().delete(Beat.key(observed.box), _ -> {});
                         });
@@ -35,12 +36,10 @@ final class BeatCollector {
                 });
     }
 
-    private static boolean isGarbage(BeatScanner watch, ObservedBeat observed) {
+    private static boolean isGarbage(ObservedBeat observed) {
         return Beat.signalsSeal(observed.signal)
-                && !observed.busy
-                && observed.silence != null
-                && observed.silence.age().compareTo(KEEP_SEALED) > 0
-                && (!observed.isRead() || observed.beat() != null)
-                && watch.member(observed.box) == null;
+                && observed.age != null
+                && observed.age.byTheStore().compareTo(KEEP_SEALED) > 0
+                && (!observed.isRead() || observed.beat() != null);
     }
 }

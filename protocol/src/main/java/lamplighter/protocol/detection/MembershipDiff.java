@@ -1,4 +1,4 @@
-package lamplighter.protocol.warden;
+package lamplighter.protocol.detection;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,31 +13,36 @@ import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the warden has read into the roster's next members. Only the sealed leave (rule 8). */
-final class MembershipDiff {
+public final class MembershipDiff {
     private static final Duration HEARD_WITHIN = Timings.LONGEST_POLL.plusSeconds(2);
 
     private final Context context;
-    private final BeatScanner watch;
+    private final RosterFollower follower;
+    private final BeatTable table;
+    private final BeatScanner scanner;
 
-    MembershipDiff(Context context, BeatScanner watch) {
+    public MembershipDiff(Context context, RosterFollower follower, BeatTable table, BeatScanner scanner) {
         this.context = context;
-        this.watch = watch;
+        this.follower = follower;
+        this.table = table;
+        this.scanner = scanner;
     }
 
-    Change take(Roster roster) {
+    public Change take(Roster roster) {
         var left = new ArrayList<Departure>();
         var joined = new ArrayList<Member>();
         var states = new TreeMap<Integer, BoxState>();
-        for (ObservedBeat observed : watch.observedBeats()) {
+        for (ObservedBeat observed : table.all()) {
             ObservedBeat.Read read = observed.read;
             Beat beat = observed.beat();
             if (read == null || beat == null) {
                 continue;
             }
-            Member member = watch.member(observed.box);
+            Member member = table.member(observed.box);
             String death = member == null ? null : causeOfDeath(observed, read, beat, member);
             if (member != null && death != null) {
                 left.add(new Departure(
@@ -45,7 +50,7 @@ final class MembershipDiff {
                         member.box(),
                         member.incarnation(),
                         roster.epoch() + 1,
-                        watch.storeNow(),
+                        scanner.storeNow(),
                         death));
             }
             if (beat.signal() != observed.signal) {
@@ -87,18 +92,20 @@ final class MembershipDiff {
     private boolean isStale(ObservedBeat observed, Beat beat, Roster roster) {
         return requireNonNull(observed.read).at().isBefore(observed.signalSince) // It was sealed, and this is another.
                 || context.elapsed(observed.readSeemsSince(context.now()).orLater(observed.renewedAt), beat.lease())
-                || watch.wasSentLongAgo(beat)
+                || context.elapsed(
+                        follower.revisionClock().sentBy(beat.sent(), scanner.storeNow(), context.now()), beat.lease())
                 || beat.sent().stream().anyMatch(sent -> sent.revision() <= roster.floor());
     }
 
     private void readIfStale(ObservedBeat observed, ObservedBeat.Read read, Roster roster) {
         if (read.epoch() < roster.epoch()) {
-            watch.read(observed);
+            scanner.read(observed);
         }
     }
 
     private @Nullable String causeOfDeath(ObservedBeat observed, ObservedBeat.Read read, Beat beat, Member member) {
         if (beat.incarnation().equals(member.incarnation())) {
+            observed.holds(member);
             return beat.isSealed() ? beat.cause() : null;
         } else if (beat.follows().contains(member.incarnation())) {
             boolean saysWhy =
@@ -108,12 +115,13 @@ final class MembershipDiff {
             return null; // The read is older than the member.
         }
         // Its beat was deleted under it, and a twin took the name without a seal. It cannot beat, but may still serve.
-        if (!member.asOwner().equals(observed.displaced)) {
-            observed.displaced = member.asOwner();
-            observed.displacedSince = read.at();
+        BeatAge displacement = observed.displaces(member, scanner.storeNow());
+        if (context.now().isBefore(displacement.watchEnds(Timings.LONGEST_LEASE))) {
+            return null;
+        } else if (!observed.isRead()) {
+            scanner.read(observed); // The key may have been lost again, and the member have put its beat back.
+            return null;
         }
-        return context.elapsed(observed.displacedSince, Timings.LONGEST_LEASE)
-                ? "its beat was lost, and its lease ran out"
-                : null;
+        return "its beat was lost, and its lease ran out";
     }
 }

@@ -1,8 +1,10 @@
-package lamplighter.protocol.membership;
+package lamplighter.protocol.detection;
 
 import java.time.Duration;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.roster.ProgressMark;
+import lamplighter.protocol.roster.ProgressMark.Order;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
 
@@ -17,23 +19,9 @@ import lamplighter.protocol.time.StoreTime;
  * @param passed the newest other version that this node has seen under the key
  * @param order how this version stands to that one
  */
-public record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since, Passed passed, Order order) {
-
-    /** From the least suspect to the most. */
-    public enum Order {
-        FORWARD,
-        /** Only the stamps say that it is older. No proof of its age counts, but the lease that it states does. */
-        DOUBTFUL,
-        /** Its box may be serving on the lost version, so neither its age nor the lease that it states counts. */
-        WENT_BACK;
-
-        Order orWorse(Order other) {
-            return compareTo(other) >= 0 ? this : other;
-        }
-    }
-
+record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since, Passed passed, Order order) {
     /** What is kept of a version that was replaced. */
-    public record Passed(StoreTime stamped, LocalTick since) {
+    record Passed(StoreTime stamped, LocalTick since) {
         static final Passed NONE = new Passed(new StoreTime(0), LocalTick.LONG_AGO);
 
         /** It takes both clocks to be sure. A step back of the store's misleads one, and a pause of our own the other. */
@@ -46,17 +34,32 @@ public record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick
         }
     }
 
-    public BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since) {
+    BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since) {
         this(tag, stamped, storeNow, since, Passed.NONE, Order.FORWARD);
     }
 
-    public static BeatAge first(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick now) {
+    static BeatAge first(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick now) {
         boolean fromTheFuture = stamped.since(storeNow).compareTo(StoreTime.WOBBLE) > 0;
         return new BeatAge(tag, fromTheFuture ? storeNow : stamped, storeNow, now);
     }
 
+    static BeatAge handedOn(ProgressMark.Watch watch, ProgressMark.Seen seen) {
+        return new BeatAge(
+                new ETag(watch.tag()),
+                new StoreTime(seen.storeNow().epochMillis() - watch.ageMillis()),
+                seen.storeNow(),
+                seen.at().minus(Duration.ofMillis(watch.stoodMillis())),
+                Passed.NONE,
+                watch.order());
+    }
+
+    ProgressMark.Watch toHandOn(LocalTick now) {
+        return new ProgressMark.Watch(
+                tag.value(), now.since(since).toMillis(), byTheStore().toMillis(), order);
+    }
+
     /** This watch, just begun after that one of the same key. */
-    public BeatAge after(BeatAge former, LocalTick now) {
+    BeatAge after(BeatAge former, LocalTick now) {
         boolean same = tag.equals(former.tag);
         Passed newest =
                 same || former.order == Order.WENT_BACK ? former.passed : new Passed(former.stamped, former.since);
@@ -65,15 +68,19 @@ public record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick
     }
 
     /** This version is an eviction, written over that one. It goes on with that one's watch. */
-    public BeatAge barring(BeatAge lastBeat, LocalTick now) {
+    BeatAge barring(BeatAge lastBeat, LocalTick now) {
         Order found = passed.orderOf(lastBeat, now);
         return found == Order.FORWARD
                 ? continuing(lastBeat)
                 : new BeatAge(tag, stamped, storeNow, since, passed, found.orWorse(order));
     }
 
+    BeatAge wentBack() {
+        return new BeatAge(tag, stamped, storeNow, since, passed, Order.WENT_BACK);
+    }
+
     /** The same version, seen again. */
-    public BeatAge at(StoreTime later) {
+    BeatAge at(StoreTime later) {
         long back = storeNow.epochMillis() - later.epochMillis();
         if (back > StoreTime.WOBBLE.toMillis()) {
             return new BeatAge(tag, new StoreTime(stamped.epochMillis() - back), later, since, passed, order);
@@ -81,16 +88,9 @@ public record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick
         return back < 0 ? new BeatAge(tag, stamped, later, since, passed, order) : this;
     }
 
-    /** There is other evidence that it had been written by then. */
-    public BeatAge watchedSince(LocalTick earlier) {
-        return order == Order.FORWARD
-                ? new BeatAge(tag, stamped, storeNow, since.orEarlier(earlier), passed, order)
-                : this;
-    }
-
     /** Takes over a longer watch of the same beat, with the age that it had by the store's clock, steps and all. */
-    public BeatAge continuing(BeatAge other) {
-        long oldest = storeNow.epochMillis() - other.at(storeNow).age().toMillis();
+    BeatAge continuing(BeatAge other) {
+        long oldest = storeNow.epochMillis() - other.at(storeNow).byTheStore().toMillis();
         Order worse = order.orWorse(other.order);
         LocalTick longest = order == other.order ? since.orEarlier(other.since) : order == worse ? since : other.since;
         return new BeatAge(
@@ -102,20 +102,32 @@ public record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick
                 worse);
     }
 
-    /** By the store's clock. */
-    public Duration age() {
+    Duration byTheStore() {
         return storeNow.since(stamped);
     }
 
     /** Since when it has stood if the store's clock is to be believed. No seal may rest on it. */
-    public LocalTick seemsSince(LocalTick now) {
-        return since.orEarlier(now.minus(age()).plus(StoreTime.WOBBLE));
+    LocalTick seemsSince(LocalTick now) {
+        return since.orEarlier(now.minus(byTheStore()).plus(StoreTime.WOBBLE));
     }
 
-    public boolean outlasts(Duration stated, LocalTick now) {
-        Duration lease = order == Order.WENT_BACK ? Timings.LONGEST_LEASE : stated;
-        boolean stampsAgree = age().compareTo(lease) >= 0;
-        boolean watched = since.plus(lease).isBefore(now);
-        return stampsAgree && watched;
+    /** When the lease will have been watched to its end. */
+    LocalTick watchEnds(Duration stated) {
+        return since.plus(leaseFor(stated));
+    }
+
+    /** When it will be over for a node that can date this version. */
+    LocalTick seemsOver(Duration stated, LocalTick now) {
+        return (order == Order.FORWARD ? seemsSince(now) : since).plus(leaseFor(stated));
+    }
+
+    /** Stamps come in whole seconds, so the store's clock cannot speak to a lease's fraction of one. The watch covers it. */
+    boolean outlasts(Duration stated, LocalTick now) {
+        boolean stampsAgree = byTheStore().toSeconds() >= leaseFor(stated).toSeconds();
+        return stampsAgree && !now.isBefore(watchEnds(stated));
+    }
+
+    private Duration leaseFor(Duration stated) {
+        return order == Order.WENT_BACK ? Timings.LONGEST_LEASE : stated;
     }
 }

@@ -1,0 +1,160 @@
+package lamplighter.protocol.detection;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/** The bucket calls of one spell of warden duty: lists the beats into the table, and reads or rewrites single ones. */
+public final class BeatScanner {
+    /** For the first warden. The others get less by their rank, so that all of them together make a few times as many. */
+    private static final int MOST_CALLS = 256;
+
+    private final Context context;
+    private final RosterFollower follower;
+    private final BeatTable table;
+    private final IntSupplier rank;
+    private final Runnable learnt;
+    private final Set<String> busy = new HashSet<>();
+    private StoreTime storeNow = new StoreTime(0);
+
+    /** @param learnt runs after each page, read and write */
+    public BeatScanner(Context context, RosterFollower follower, BeatTable table, IntSupplier rank, Runnable learnt) {
+        this.context = context;
+        this.follower = follower;
+        this.table = table;
+        this.rank = rank;
+        this.learnt = learnt;
+    }
+
+    /** The store's clock in its latest reply. */
+    public StoreTime storeNow() {
+        return storeNow;
+    }
+
+    public void list(Runnable done) {
+        LocalTick began = context.now();
+        RetriedReads.list(context, Beat.PREFIX, page -> {
+            storeNow = page.now();
+            for (ListResult.Entry entry : page.entries()) {
+                ObservedBeat observed = table.of(entry.key().substring(Beat.PREFIX.length()));
+                if (!began.isBefore(observed.asOf)) {
+                    observed.asOf = began;
+                    table.saw(observed, entry.tag(), entry.modified(), entry.size(), storeNow);
+                }
+            }
+            table.pageListed();
+            if (page.continuation() == null) {
+                table.listedAll(began);
+                done.run();
+            }
+            learnt.run();
+        });
+    }
+
+    /** The box's beat, if it was read within that time. If not, it is read now, for the next to ask. */
+    public @Nullable Beat recent(String box, Duration within) {
+        ObservedBeat observed = table.of(box);
+        if (observed.read != null && observed.beat() != null && !context.elapsed(observed.read.at(), within)) {
+            return observed.beat();
+        }
+        read(observed);
+        return null;
+    }
+
+    boolean isBusyWith(ObservedBeat observed) {
+        return busy.contains(observed.box);
+    }
+
+    void read(ObservedBeat observed) {
+        long epoch = follower.roster().epoch();
+        if (begin(observed)) {
+            RetriedReads.object(context, Beat.key(observed.box), found -> {
+                record(observed, found, epoch);
+                end(observed);
+            });
+        }
+    }
+
+    /** Writes over the version last read, and on no other (rule 2). */
+    void rewrite(ObservedBeat observed, Beat next, Runnable landed) {
+        if (!begin(observed)) {
+            return;
+        }
+        long epoch = follower.roster().epoch();
+        Write write = next.replacing(requireNonNull(observed.read).tag());
+        ConditionalWrite.start(context, write, outcome -> {
+            switch (outcome) {
+                case ConditionalWrite.Landed(ETag tag, StoreTime at) -> {
+                    record(observed, new GetResult.Found(write.body(), tag, at, at), epoch);
+                    landed.run();
+                }
+                case ConditionalWrite.Lost lost -> {
+                    context.report(
+                            Event.SEAL_LOST,
+                            "the beat of %s changed before it could be %s"
+                                    .formatted(observed.box, next.state().text()));
+                    record(observed, lost.current(), epoch);
+                }
+            }
+            end(observed);
+        });
+    }
+
+    private void record(ObservedBeat observed, GetResult.@Nullable Found found, long epoch) {
+        LocalTick now = context.now();
+        observed.asOf = now;
+        if (found == null) {
+            observed.sawNothing(now);
+            observed.read = new ObservedBeat.Read(null, null, epoch, now, now);
+            return;
+        }
+        storeNow = found.now();
+        table.saw(observed, found.tag(), found.modified(), found.body().length, storeNow);
+        Beat beat = Beat.decode(found.body())
+                .filter(read -> read.profile().box().equals(observed.box))
+                .orElse(null);
+        observed.read = new ObservedBeat.Read(
+                beat, found.tag(), epoch, now, requireNonNull(observed.age).seemsSince(now));
+        if (beat != null) {
+            observed.dated(dated(beat, found.tag(), found.modified(), now));
+            Beat.Version barred = beat.barred();
+            if (barred != null) {
+                observed.bars(dated(beat, new ETag(barred.tag()), barred.stamped(), now), now);
+            }
+        }
+    }
+
+    private BeatAge dated(Beat beat, ETag tag, StoreTime stamped, LocalTick now) {
+        LocalTick writtenBy = follower.revisionClock().writtenBy(beat.sent(), stamped, storeNow, now);
+        BeatAge age = BeatAge.first(tag, stamped, storeNow, now);
+        // A proof shows that the store's clock has been steady, so a version that the mark belies has been put back.
+        boolean putBack =
+                writtenBy.isBefore(now) && table.markBelies(beat.profile().box(), stamped);
+        return putBack ? age.wentBack() : BeatAge.first(tag, stamped, storeNow, writtenBy);
+    }
+
+    private boolean begin(ObservedBeat observed) {
+        return busy.size() < Math.ceilDiv(MOST_CALLS, rank.getAsInt() + 1) && busy.add(observed.box);
+    }
+
+    private void end(ObservedBeat observed) {
+        busy.remove(observed.box);
+        learnt.run();
+    }
+}

@@ -1,0 +1,216 @@
+package lamplighter.protocol.detection;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.ProgressMark;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every beat that an agent has observed, and how late each is. It lasts for the agent's life, on duty and off, so that no
+ * version is ever watched for a lease twice.
+ */
+public final class BeatTable {
+    private final Context context;
+    private final RosterFollower follower;
+    private final Map<String, ObservedBeat> beats = new LinkedHashMap<>();
+    private final Map<String, Member> members = new HashMap<>();
+    private final WorkingTime working;
+    private long indexedEpoch;
+    private LocalTick markSeenAt = LocalTick.LONG_AGO;
+    private Duration usualLease = Timings.LONGEST_LEASE;
+    private int listed;
+
+    /** Since when this node has been listing, and has seen no box come back from an outage. */
+    private @Nullable LocalTick calmSince;
+
+    public BeatTable(Context context, RosterFollower follower) {
+        this.context = context;
+        this.follower = follower;
+        working = new WorkingTime(context.bucketHealth());
+    }
+
+    /** Takes up the last read of the roster, with the watches in its progress mark. */
+    public void rosterRead() {
+        working.answered(follower.readAt());
+        ProgressMark.Seen seen = follower.mark();
+        if (seen.at().equals(markSeenAt)) {
+            return;
+        }
+        markSeenAt = seen.at();
+        for (ProgressMark.Silent silent : seen.mark().silent()) {
+            Member member = follower.roster().member(silent.member());
+            if (member != null && silent.watch() != null) {
+                of(member.box()).takeUp(BeatAge.handedOn(silent.watch(), seen));
+            }
+        }
+        beats.values().removeIf(observed -> observed.age == null && member(observed.box) == null);
+    }
+
+    /** For a box that goes off duty. Its watches stay good, but the bodies that it read grow stale. */
+    public void forgetBodies() {
+        calmSince = null;
+        beats.values().forEach(observed -> {
+            observed.read = null;
+            observed.renewedAt = LocalTick.LONG_AGO;
+        });
+    }
+
+    /** Whether the member has missed a beat that it had the chance to write, and so may be the next to be sealed. */
+    public boolean isOverdue(Member member) {
+        return isOverdue(of(member.box()));
+    }
+
+    /** Whether it has missed two, by the lease that its beat states. */
+    public boolean isSuspect(Member member) {
+        ObservedBeat observed = of(member.box());
+        return observed.isRead()
+                && isOverdue(observed)
+                && missed(observed).compareTo(periodOf(observed).plus(Timings.BEAT_SLACK)) >= 0;
+    }
+
+    public boolean hasBeatenSince(Member member, LocalTick time) {
+        return time.isBefore(of(member.box()).renewedAt);
+    }
+
+    /** Whether a box is waiting to be admitted. */
+    public boolean hasJoiners() {
+        return all().stream().anyMatch(observed -> observed.signal == Beat.JOINING && member(observed.box) == null);
+    }
+
+    Collection<ObservedBeat> all() {
+        return beats.values();
+    }
+
+    ObservedBeat of(String box) {
+        return beats.computeIfAbsent(box, _ -> new ObservedBeat(box, context.now()));
+    }
+
+    @Nullable
+    Member member(String box) {
+        if (follower.roster().epoch() != indexedEpoch) {
+            indexedEpoch = follower.roster().epoch();
+            members.clear();
+            follower.roster().members().forEach(member -> members.put(member.box(), member));
+        }
+        return members.get(box);
+    }
+
+    /** How many beats were unsealed at the last listing. */
+    int listed() {
+        return listed;
+    }
+
+    boolean isBeating(ObservedBeat observed) {
+        return observed.age != null && !isOverdue(observed);
+    }
+
+    /** The lease that its beat states. Until that is read: what it stated lately, or what this box would state. */
+    Duration leaseOf(ObservedBeat observed) {
+        ObservedBeat.Read read = observed.read;
+        Beat beat = observed.beat();
+        if (read == null || beat == null) {
+            return usualLease;
+        } else if (observed.isRead()) {
+            return beat.lease();
+        }
+        boolean lately = beat.signal() == observed.signal && !context.elapsed(read.at(), Timings.LONGEST_LEASE);
+        return lately ? Spans.max(usualLease, beat.lease()) : usualLease;
+    }
+
+    /** When a live box would have replaced the version last seen. */
+    LocalTick nextDue(ObservedBeat observed) {
+        return requireNonNull(observed.age).seemsSince(context.now()).plus(periodOf(observed));
+    }
+
+    /** For how long it has been seen to miss that beat, while the bucket worked. */
+    Duration missed(ObservedBeat observed) {
+        return observed.age == null ? Duration.ZERO : silentSince(observed, nextDue(observed));
+    }
+
+    /**
+     * For how long it has been seen to stay away while no other box came back from an outage. A store that starts cold
+     * answers a warden's open connections long before it has accepted everyone's new ones.
+     */
+    Duration lull(ObservedBeat observed) {
+        return calmSince == null ? Duration.ZERO : silentSince(observed, calmSince);
+    }
+
+    /** Whether a mark that knew nothing of its silence was written long after this version would have been late. */
+    boolean markBelies(String box, StoreTime stamped) {
+        ProgressMark mark = requireNonNull(follower.head()).progress();
+        Member member = member(box);
+        return mark != null
+                && member != null
+                && mark.clears(member)
+                && mark.at().since(stamped).compareTo(Timings.LONGEST_LEASE.dividedBy(2)) > 0;
+    }
+
+    /** The working time from then until its beat was last seen. One slow listing must not make the whole fleet look late. */
+    Duration silentSince(ObservedBeat observed, LocalTick since) {
+        return working.between(since, observed.seenAt, context.now());
+    }
+
+    void saw(ObservedBeat observed, ETag tag, StoreTime stamped, long size, StoreTime storeNow) {
+        LocalTick now = context.now();
+        BeatAge before = observed.age;
+        int signal = Beat.signalOfSize(size);
+        if (before != null
+                && !before.tag().equals(tag)
+                && !Beat.signalsSeal(signal)
+                && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)
+                && before.seemsSince(now).isBefore(context.bucketHealth().returnedAt())) {
+            calmSince = now;
+        }
+        observed.saw(tag, stamped, storeNow, signal, now);
+    }
+
+    /** After the entries of each page. */
+    void pageListed() {
+        BucketHealth health = context.bucketHealth();
+        usualLease = follower.roster().timings().lease(health.latency(), health.throttling(context.now()));
+        working.answered(context.now());
+        calmSince = calmSince == null ? context.now() : calmSince;
+    }
+
+    /** @param began when a listing began that has now ended; what it did not show, and nothing since, is absent */
+    void listedAll(LocalTick began) {
+        follower.roster().members().forEach(member -> of(member.box()));
+        beats.values().removeIf(observed -> {
+            if (!observed.asOf.isBefore(began)) {
+                return false;
+            }
+            observed.sawNothing(context.now());
+            return member(observed.box) == null;
+        });
+        listed = (int) all().stream()
+                .filter(observed -> !Beat.signalsSeal(observed.signal))
+                .count();
+    }
+
+    private boolean isOverdue(ObservedBeat observed) {
+        return Beat.signalsSeal(observed.signal) || SealRule.isOverdue(missed(observed), lull(observed), Duration.ZERO);
+    }
+
+    /** A box states more than the usual lease when it is throttled, and then also beats less often for it. */
+    private Duration periodOf(ObservedBeat observed) {
+        Duration lease = leaseOf(observed);
+        boolean throttled = context.bucketHealth().throttling(context.now())
+                || lease.compareTo(follower.roster().timings().lease()) > 0;
+        return Timings.beatPeriod(lease, throttled);
+    }
+}

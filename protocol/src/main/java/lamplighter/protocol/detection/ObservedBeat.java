@@ -1,0 +1,168 @@
+package lamplighter.protocol.detection;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Objects;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/** What an agent knows of one name's beat: the version that it last saw, and the body that it last read. */
+final class ObservedBeat {
+    /**
+     * One read of the key.
+     *
+     * @param beat null if the key was missing or corrupt
+     * @param tag null if it was missing
+     * @param epoch the roster's when the read began; it says nothing of members admitted later (rule 8)
+     * @param seemsSince when that version was written, if its stamp is to be believed
+     */
+    record Read(@Nullable Beat beat, @Nullable ETag tag, long epoch, LocalTick at, LocalTick seemsSince) {}
+
+    /** The signal of a key that is not there. */
+    static final int ABSENT = -1;
+
+    final String box;
+    final long score;
+
+    /** Null while the key is absent. */
+    @Nullable
+    BeatAge age;
+
+    int signal = ABSENT;
+    LocalTick signalSince;
+
+    /** When a new version with the same signal was last seen, which shows life whatever the stamps say. */
+    LocalTick renewedAt = LocalTick.LONG_AGO;
+
+    /** When the call that brought the newest information began. */
+    LocalTick asOf = LocalTick.LONG_AGO;
+
+    /** When the version was last seen to stand. */
+    LocalTick seenAt = LocalTick.LONG_AGO;
+
+    @Nullable
+    Read read;
+
+    /** The time for which the key has held another incarnation than its member's. Its tag is that member's incarnation. */
+    @Nullable
+    BeatAge displacement;
+
+    /** The last watch that ended, because its version was replaced or has vanished. */
+    private @Nullable BeatAge former;
+
+    /** The watch that the progress marks hand on. */
+    private @Nullable BeatAge handedOn;
+
+    ObservedBeat(String box, LocalTick now) {
+        this.box = box;
+        score = Takeover.scoreOf(box);
+        signalSince = now;
+    }
+
+    void saw(ETag tag, StoreTime stamped, StoreTime storeNow, int newSignal, LocalTick now) {
+        if (age != null && age.tag().equals(tag)) {
+            age = age.at(storeNow);
+        } else {
+            former = age == null ? former : age;
+            renewedAt = newSignal == signal ? now : LocalTick.LONG_AGO;
+            BeatAge first = BeatAge.first(tag, stamped, storeNow, now);
+            age = joined(former == null ? first : first.after(former, now), handedOn);
+        }
+        seenAt = now;
+        signals(newSignal, now);
+    }
+
+    void sawNothing(LocalTick now) {
+        former = age == null ? former : age;
+        age = null;
+        signals(ABSENT, now);
+    }
+
+    void takeUp(BeatAge watch) {
+        handedOn = joined(watch, handedOn);
+        age = age == null ? null : joined(age, handedOn);
+    }
+
+    /** The body proves that this version was written by then. */
+    void dated(BeatAge proof) {
+        age = joined(requireNonNull(age), proof);
+    }
+
+    /** The version just read is an eviction, written over this one. It goes on with that one's watch. */
+    void bars(BeatAge lastBeat, LocalTick now) {
+        age = requireNonNull(age).barring(lastBeat, now);
+        for (BeatAge watch : new BeatAge[] {former, handedOn}) {
+            if (watch != null && watch.tag().equals(lastBeat.tag())) {
+                age = age.continuing(watch);
+            }
+        }
+    }
+
+    /** Starts or goes on with the watch of a member that the key, as last read, does not hold. */
+    BeatAge displaces(Member member, StoreTime storeNow) {
+        var since = new BeatAge(
+                new ETag(member.incarnation()),
+                storeNow,
+                storeNow,
+                requireNonNull(read).at());
+        displacement = joined(joined(since, displacement), handedOn);
+        return displacement;
+    }
+
+    void holds(Member member) {
+        displacement = null;
+        handedOn = handedOn != null && handedOn.tag().value().equals(member.incarnation()) ? null : handedOn;
+    }
+
+    /** The body last read, of whichever version. */
+    @Nullable
+    Beat beat() {
+        return read == null ? null : read.beat();
+    }
+
+    /** Since when the body last read seems to have stood, by the stamps. */
+    LocalTick readSeemsSince(LocalTick now) {
+        return age != null && isRead()
+                ? age.seemsSince(now)
+                : requireNonNull(read).seemsSince();
+    }
+
+    /** Whether the last read was of the version last seen. */
+    boolean isRead() {
+        return read != null && Objects.equals(read.tag(), age == null ? null : age.tag());
+    }
+
+    /** Whether its signal is at odds with the roster, and its body has yet to be read. */
+    boolean hasNews(@Nullable Member member, LocalTick now) {
+        boolean asExpected = member == null
+                ? Beat.signalsSeal(signal) || signal == ABSENT
+                : signal == member.state().signal();
+        if (read == null || asExpected) {
+            return !asExpected;
+        }
+        Beat beat = read.beat();
+        if (member != null
+                && read.epoch() < member.admitted()
+                && (beat == null || !beat.incarnation().equals(member.incarnation()))) {
+            return true;
+        }
+        boolean sameSignal = beat != null && beat.signal() == signal;
+        return !isRead() && (!sameSignal || read.at().plus(Timings.MARK_PERIOD).isBefore(now));
+    }
+
+    private static BeatAge joined(BeatAge watch, @Nullable BeatAge other) {
+        return other != null && other.tag().equals(watch.tag()) ? watch.continuing(other) : watch;
+    }
+
+    private void signals(int newSignal, LocalTick now) {
+        if (signal != newSignal) {
+            signal = newSignal;
+            signalSince = now;
+        }
+    }
+}

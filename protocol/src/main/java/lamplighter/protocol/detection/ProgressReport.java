@@ -1,0 +1,49 @@
+package lamplighter.protocol.detection;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.ProgressMark;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.StoreTime;
+
+/** Writes down the table as a {@link ProgressMark}: every member that has not been seen to beat in time, and when it is due. */
+public final class ProgressReport {
+    private ProgressReport() {}
+
+    /** @param before the mark that this one replaces, which the table has taken up */
+    public static ProgressMark of(
+            BeatTable table, List<Member> members, ProgressMark.Seen before, LocalTick now, StoreTime storeNow) {
+        var dueBefore = new HashMap<Integer, LocalTick>();
+        before.mark().silent().forEach(silent -> dueBefore.put(silent.member(), before.dueOf(silent)));
+        var named = new ArrayList<ProgressMark.Silent>();
+        for (Member member : members) {
+            ObservedBeat observed = table.of(member.box());
+            BeatAge watch = observed.age;
+            LocalTick due;
+            if (observed.displacement != null
+                    && observed.displacement.tag().value().equals(member.incarnation())) {
+                watch = observed.displacement;
+                due = watch.watchEnds(Timings.LONGEST_LEASE);
+            } else if (watch == null || observed.hasNews(member, now)) {
+                due = LocalTick.LONG_AGO;
+            } else if (observed.renewedAt.equals(LocalTick.LONG_AGO)
+                    || table.nextDue(observed).plus(Timings.BEAT_SLACK).isBefore(now)) {
+                due = watch.seemsOver(table.leaseOf(observed), now);
+            } else {
+                continue;
+            }
+            // The fleet hears of a due time before it passes, or all would step in together. It is put off only once.
+            LocalTick notice = now.plus(Timings.MARK_PERIOD);
+            due = due.orLater(notice.orEarlier(dueBefore.getOrDefault(member.number(), notice)));
+            named.add(new ProgressMark.Silent(
+                    member.number(), due.since(now).toMillis(), watch == null ? null : watch.toHandOn(now)));
+        }
+        named.sort(Comparator.comparingLong(ProgressMark.Silent::dueMillis));
+        return new ProgressMark(
+                storeNow, List.copyOf(named.subList(0, Math.min(ProgressMark.MOST_NAMED, named.size()))));
+    }
+}

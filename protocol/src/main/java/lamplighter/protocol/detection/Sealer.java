@@ -1,0 +1,114 @@
+package lamplighter.protocol.detection;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.witness.Withdrawals;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the {@link SealRule} for every beat in the table, and reads those that have news for the roster. */
+public final class Sealer {
+    private final Context context;
+    private final RosterFollower follower;
+    private final BeatTable table;
+    private final BeatScanner scanner;
+    private final Withdrawals withdrawals;
+
+    public Sealer(
+            Context context, RosterFollower follower, BeatTable table, BeatScanner scanner, Withdrawals withdrawals) {
+        this.context = context;
+        this.follower = follower;
+        this.table = table;
+        this.scanner = scanner;
+        this.withdrawals = withdrawals;
+    }
+
+    /**
+     * @param deference how long to leave the work to wardens of higher rank
+     * @return the next moment at which a lease will be over, if any is running out
+     */
+    public @Nullable LocalTick review(Duration grace, Duration deference) {
+        LocalTick now = context.now();
+        LocalTick next = null;
+        for (ObservedBeat observed : table.all()) {
+            Member member = table.member(observed.box);
+            BeatAge age = observed.age;
+            if (scanner.isBusyWith(observed)) {
+                continue;
+            }
+            if (observed.hasNews(member, now)) {
+                if (context.elapsed(observed.signalSince, deference)) {
+                    scanner.read(observed);
+                }
+            } else if (member != null && observed.isRead() && observed.beat() == null) {
+                barUnreadable(observed, member);
+            } else if (age != null && !Beat.signalsSeal(observed.signal)) {
+                switch (SealRule.decide(evidence(observed, age), grace, deference, now)) {
+                    case SealRule.Wait(LocalTick until) ->
+                        next = until == null || (next != null && next.isBefore(until)) ? next : until;
+                    case SealRule.ReadBody _ -> {
+                        if (!observed.isRead()) { // Otherwise it is corrupt, and no member's.
+                            scanner.read(observed);
+                        }
+                    }
+                    case SealRule.Seal seal -> seal(observed, requireNonNull(observed.beat()), seal);
+                }
+            }
+        }
+        return next;
+    }
+
+    private SealRule.Evidence evidence(ObservedBeat observed, BeatAge age) {
+        Beat beat = observed.isRead() ? observed.beat() : null;
+        Withdrawals.Notice notice = withdrawals.against(observed.box, beat);
+        return new SealRule.Evidence(
+                age,
+                beat == null ? null : beat.lease(),
+                table.missed(observed),
+                table.lull(observed),
+                notice == null
+                        ? null
+                        : new SealRule.Withdrawn(notice, table.silentSince(observed, notice.noticedBy())));
+    }
+
+    private void seal(ObservedBeat observed, Beat beat, SealRule.Seal seal) {
+        String cause = (seal.witnessed() ? "its witness heard nothing for %s" : "silent for its lease of %s")
+                .formatted(Spans.text(seal.lease()));
+        Beat sealed = beat.sealed(context.uniqueId(), cause, true);
+        scanner.rewrite(
+                observed,
+                sealed,
+                () -> context.report(
+                        seal.witnessed() ? Event.SEALED_BY_WITNESS : Event.SEALED,
+                        "sealed incarnation %s of %s: %s".formatted(beat.incarnation(), observed.box, sealed.cause())));
+    }
+
+    /**
+     * A member's beat is missing or corrupt. Absence cannot be watched: where {@code If-Match} creates, the box may beat
+     * and lose that beat too between two looks. So an eviction with the longest lease takes its place, and is watched.
+     */
+    private void barUnreadable(ObservedBeat observed, Member member) {
+        ObservedBeat.Read read = requireNonNull(observed.read);
+        if (read.epoch() < member.admitted()) {
+            scanner.read(observed);
+            return;
+        } else if (!follower.hasReadSince(read.at())) {
+            return; // The whole bucket may be lost, and must not be quietly filled again.
+        }
+        String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
+        Beat standIn = Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted());
+        scanner.rewrite(
+                observed,
+                standIn.evicted(context.uniqueId(), cause),
+                () -> context.report(
+                        Event.BARRED_UNREADABLE,
+                        "barred incarnation %s of %s: %s".formatted(member.incarnation(), member.box(), cause)));
+    }
+}
