@@ -261,7 +261,9 @@ class EdgeIT {
         try (var cluster = Cluster.start(dir)) {
             cluster.box("a", "--app-command", ENDLESS_APP);
             cluster.ok("hosts", "add", "shop.example");
-            Daemon edge = cappedEdge(cluster.endpoint());
+            // One app may have 4/7 of the connections, and this one is to have as many as the whole edge has by
+            // default.
+            Daemon edge = cappedEdge(cluster.endpoint(), "--max-connections=450");
             try {
                 edge.served("shop.example");
                 byte[] request = "GET /endless HTTP/1.1\r\nHost: shop.example\r\n\r\n".getBytes(US_ASCII);
@@ -295,11 +297,11 @@ class EdgeIT {
         });
     }
 
-    private Daemon cappedEdge(String endpoint) {
-        return edge(endpoint, "-Xms64m -Xmx64m");
+    private Daemon cappedEdge(String endpoint, String... flags) {
+        return edge(endpoint, "-Xms64m -Xmx64m", flags);
     }
 
-    private Daemon edge(String endpoint, String javaOptions) {
+    private Daemon edge(String endpoint, String javaOptions, String... flags) {
         String listen = Launcher.freeAddress();
         String admin = Launcher.freeAddress();
         Path log = dir.resolve("edge-" + URI.create("http://" + listen).getPort() + ".log");
@@ -312,8 +314,10 @@ class EdgeIT {
                         Cluster.BUCKET,
                         "LAMPLIGHTER_ENDPOINT",
                         endpoint));
-        Process process = launcher.start(
-                log, "edge", "--name=e", "--pool=p", "--listen=" + listen, "--admin=" + admin, "--hold-timeout=10m");
+        List<String> arguments = new ArrayList<>(List.of(
+                "edge", "--name=e", "--pool=p", "--listen=" + listen, "--admin=" + admin, "--hold-timeout=10m"));
+        arguments.addAll(List.of(flags));
+        Process process = launcher.start(log, arguments.toArray(String[]::new));
         return new Daemon("edge", process, listen, admin, log);
     }
 

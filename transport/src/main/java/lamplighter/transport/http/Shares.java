@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a bounded resource so that nobody can use it up (rule 14): a party gets one more unit only while it holds less
- * than {@code factor} times what is still free. With a factor of 1, one greedy party ends with a half, and n of them
- * with n/(n+1) together. So a reserve always remains, and a party that holds nothing gets in while anything is free.
+ * than {@code factor} times what is still free. With a factor of 1, each greedy party takes half of what it finds;
+ * as their units come and go, n of them settle at n/(n+1) together. A party that holds nothing gets in while anything is
+ * free.
  *
  * <p>The rule nests: what a box may still take is all that is free to its apps. One thread uses each instance.
  */
