@@ -38,4 +38,4 @@ A small fleet's whole catalog was in `catalog/head`, and the settings only in th
 ## Checking it
 
 `bench/upgrade.py` starts 0.3.0 with four boxes and two edges on loopback, and restarts them one by one under about 400 requests a
-second, a fifth of them commits. Each client knows the count that its hostnames must answer.
+second, a fifth of them commits. Each client knows the count that its hostnames must answer. Halfway it kills one box of each release.

@@ -89,11 +89,11 @@ class CommandsIT {
     void aNewerFormatIsRefused() {
         try (var cluster = Cluster.start(dir);
                 var shelf = cluster.shelf()) {
-            shelf.overwrite("cluster", "{\"format\":2,\"id\":\"future\"}");
+            shelf.overwrite("cluster", "{\"format\":3,\"id\":\"future\"}");
             var before = shelf.tags("");
 
             for (String command : List.of("init", "hosts add a.example", "cluster set lease=9s", "status", "recover")) {
-                assertRefused(cluster.run(command.split(" ", -1)), 1, "has format 2");
+                assertRefused(cluster.run(command.split(" ", -1)), 1, "has format 3");
             }
 
             assertThat(shelf.tags("")).isEqualTo(before);

@@ -28,6 +28,9 @@ class OldBucketIT {
             assertThat(cluster.ok("cluster", "show")).contains("3070");
             assertThat(cluster.ok("boxes")).containsPattern("b1 .*drained");
 
+            assertThat(cluster.run("status").out()).containsPattern("Format +1, .* upgrade box b0");
+            assertThat(cluster.run("cluster", "upgrade").err()).contains("still runs on box b0");
+
             cluster.box("b0");
             Daemon edge = cluster.edge("e0");
             for (String hostname : new String[] {"shop.example", "any.shop.example", "moved.example"}) {
@@ -37,6 +40,7 @@ class OldBucketIT {
                 assertThat(answer.path("generation").asLong()).isGreaterThan(3);
             }
             cluster.awaitSettled(1);
+            assertThat(cluster.ok("cluster", "upgrade", "--force")).contains("now has format 2");
 
             assertThat(cluster.json("hosts", "collect").path("forgotten").asInt())
                     .as("the deleted app; the other two tombstones keep the names of apps")

@@ -40,6 +40,11 @@ final class CatalogChanges implements Changes {
         return run(catalog -> catalog.remove(List.of(hostname), Progress.NONE));
     }
 
+    @Override
+    public CompletableFuture<Integer> deleteApp(String app) {
+        return run(catalog -> catalog.deleteApp(app));
+    }
+
     private <T> CompletableFuture<T> run(Function<HostChanges, CompletableFuture<T>> change) {
         return CompletableFuture.completedFuture(changes)
                 .thenComposeAsync(change, context.scheduler())

@@ -8,9 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -54,6 +56,8 @@ public final class Bench {
     private long serial;
     private double lostReplies;
     private @Nullable Failure outage;
+    private @Nullable String failingOnce;
+    private Set<String> failed = new TreeSet<>();
 
     public Bench(long seed) {
         random = new SplittableRandom(seed);
@@ -153,7 +157,9 @@ public final class Bench {
         private <R> void call(String kind, String key, Consumer<R> reply, Consumer<Failure> fail, Supplier<R> apply) {
             schedule(latency(), () -> {
                 calls.add(new Call(name, kind, key, now()));
-                Failure failure = outage;
+                Failure failure = name.equals(failingOnce) && failed.add(kind + " " + key)
+                        ? new Failure(Failure.Kind.UNAVAILABLE, "500 InternalError")
+                        : outage;
                 R result = failure == null ? apply.get() : null;
                 if (failure != null) {
                     after(latency(), () -> fail.accept(failure));
@@ -203,6 +209,13 @@ public final class Bench {
 
     public void loseReplies(double share) {
         lostReplies = share;
+    }
+
+    /** From now on, that machine's first call of each kind and key fails. Returns those that have, as they do. */
+    public Set<String> failEachOnce(String machine) {
+        failingOnce = machine;
+        failed = new TreeSet<>();
+        return failed;
     }
 
     /** Answers every call so, until given null. */

@@ -9,4 +9,6 @@ public interface Changes {
     CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace);
 
     CompletableFuture<Integer> remove(String hostname);
+
+    CompletableFuture<Integer> deleteApp(String app);
 }

@@ -52,6 +52,7 @@ public final class EdgeApi implements AutoCloseable {
                 .get("/v1/hostnames/*", queries::hostname)
                 .route("PUT", "/v1/hostnames/*", writes::put)
                 .route("DELETE", "/v1/hostnames/*", writes::delete)
+                .route("DELETE", "/v1/apps/*", writes::deleteApp)
                 .get("/v1/hostnames", onViews(queries::search))
                 .get("/v1/ask", queries::ask)
                 .get("/v1/changes", onViews(feed::subscribe))

@@ -30,8 +30,8 @@ import lamplighter.protocol.operator.hosts.Assignment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code PUT} and {@code DELETE /v1/hostnames/NAME}. Both are idempotent, and answer once the bucket has the change.
- * With {@code ?wait=D} they answer once this edge acts on it too, or else 202 after that long.
+ * {@code PUT} and {@code DELETE /v1/hostnames/NAME}, and {@code DELETE /v1/apps/NAME}. All are idempotent, and answer once
+ * the bucket has the change. With {@code ?wait=D} the first two answer once this edge acts on it too, or else 202 after that long.
  */
 final class Writes {
     private static final int MOST_AT_ONCE = 1024;
@@ -48,7 +48,7 @@ final class Writes {
     record Body(@Nullable String app, boolean replace) {}
 
     private record Request(
-            String hostname, Body body, @Nullable Duration patience) {}
+            String hostname, Body body, @Nullable Duration maxWait) {}
 
     private final Fleet fleet;
     private final Changes changes;
@@ -68,13 +68,13 @@ final class Writes {
                     return;
                 }
                 int status = added.added() > 0 ? 201 : 200;
-                if (request.patience() == null) {
+                if (request.maxWait() == null) {
                     exchange.json(status, Map.of("hostname", request.hostname()));
                     return;
                 }
                 await(
                         exchange,
-                        deadline(request.patience()),
+                        deadline(request.maxWait()),
                         () -> isServed(assignment),
                         served -> exchange.json(
                                 served ? status : 202,
@@ -91,13 +91,30 @@ final class Writes {
                         report(exchange, failure);
                         return;
                     }
-                    Duration patience = request.patience();
+                    Duration maxWait = request.maxWait();
                     await(
                             exchange,
-                            deadline(patience == null ? Duration.ZERO : patience),
-                            () -> patience == null || ownRow(request.hostname()) == null,
+                            deadline(maxWait == null ? Duration.ZERO : maxWait),
+                            () -> maxWait == null || ownRow(request.hostname()) == null,
                             gone -> exchange.json(gone ? 200 : 202, Map.of("hostname", request.hostname())));
                 }));
+    }
+
+    void deleteApp(Exchange exchange) {
+        String app;
+        try {
+            app = AppName.check(exchange.rest());
+        } catch (IllegalArgumentException e) {
+            exchange.error(400, String.valueOf(e.getMessage()));
+            return;
+        }
+        run(exchange, () -> changes.deleteApp(app), (_, failure) -> {
+            if (failure != null && !isNotFound(failure)) {
+                report(exchange, failure);
+            } else {
+                exchange.json(200, Map.of("app", app));
+            }
+        });
     }
 
     private boolean isServed(Assignment assignment) {
@@ -118,7 +135,7 @@ final class Writes {
         try {
             String wait = exchange.query("wait");
             request = new Request(
-                    Hostname.normalise(exchange.rest()), body(exchange.body()), wait == null ? null : patience(wait));
+                    Hostname.normalise(exchange.rest()), body(exchange.body()), wait == null ? null : maxWait(wait));
         } catch (IllegalArgumentException e) {
             exchange.error(400, String.valueOf(e.getMessage()));
             return;
@@ -140,12 +157,12 @@ final class Writes {
         return body.app() == null ? body : new Body(AppName.check(body.app()), body.replace());
     }
 
-    private static Duration patience(String text) {
-        Duration patience = Durations.parse(text);
-        if (patience.isNegative() || patience.compareTo(LONGEST_WAIT) > 0) {
+    private static Duration maxWait(String text) {
+        Duration maxWait = Durations.parse(text);
+        if (maxWait.isNegative() || maxWait.compareTo(LONGEST_WAIT) > 0) {
             throw new IllegalArgumentException("wait must be from 0 to " + Durations.format(LONGEST_WAIT));
         }
-        return patience;
+        return maxWait;
     }
 
     private <T> void run(
@@ -157,8 +174,8 @@ final class Writes {
         var _ = change.get().whenComplete((_, _) -> running.release()).whenComplete(then);
     }
 
-    private static long deadline(Duration patience) {
-        return System.nanoTime() + patience.toNanos();
+    private static long deadline(Duration maxWait) {
+        return System.nanoTime() + maxWait.toNanos();
     }
 
     private static void await(Exchange exchange, long deadline, BooleanSupplier done, Consumer<Boolean> then) {

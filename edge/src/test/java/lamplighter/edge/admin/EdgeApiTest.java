@@ -63,6 +63,12 @@ class EdgeApiTest implements Changes {
         return completedFuture(1);
     }
 
+    @Override
+    public CompletableFuture<Integer> deleteApp(String app) {
+        written.add("-app " + app);
+        return completedFuture(1);
+    }
+
     private CompletableFuture<HttpResponse<String>> send(String method, String path, String body) {
         var request = HttpRequest.newBuilder(URI.create(base + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
@@ -126,6 +132,13 @@ class EdgeApiTest implements Changes {
         assertThat(reply.statusCode()).isEqualTo(400);
         assertThat(reply.body()).contains("\"error\"");
         assertThat(written).isEmpty();
+    }
+
+    @Test
+    void anAppIsDeletedByItsExactName() {
+        assertThat(send("DELETE", "/v1/apps/-x", "").join().statusCode()).isEqualTo(400);
+        assertThat(send("DELETE", "/v1/apps/Shop", "").join().statusCode()).isEqualTo(200);
+        assertThat(written).containsExactly("-app Shop");
     }
 
     @Test

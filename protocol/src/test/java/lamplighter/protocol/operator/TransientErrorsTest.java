@@ -1,0 +1,83 @@
+package lamplighter.protocol.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Desk;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.operator.apps.AppMove;
+import lamplighter.protocol.operator.apps.AppRestart;
+import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
+import lamplighter.protocol.operator.fleet.Init;
+import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.status.AppReport;
+import lamplighter.protocol.operator.status.Listing;
+import lamplighter.protocol.operator.status.Status;
+import org.junit.jupiter.api.Test;
+
+class TransientErrorsTest {
+    private static final String APP = "a0.example";
+    private static final Duration LIMIT = Duration.ofMinutes(2);
+
+    private final Desk desk = new Desk(1, 4);
+
+    @Test
+    void everyCommandSurvivesAnErrorOnEachOfItsCalls() {
+        desk.startBoxes("a", "b");
+        String id = survives(context -> Init.run(context, 4)).cluster();
+        desk.bench.store(Cluster.KEY, Json.encode(new Cluster(1, id)));
+        assertThat(survives((Context context) -> FormatUpgrade.now(context, false)))
+                .isTrue();
+        assertThat(changes(hosts -> hosts.add(Desk.numbered("a", 600), false, Progress.NONE))
+                        .added())
+                .isEqualTo(600);
+        desk.settle();
+
+        assertThat(survives(context -> Status.read(context, Progress.NONE)).allServed())
+                .isTrue();
+        assertThat(survives(context -> Listing.read(context, Progress.NONE)).hostnames())
+                .hasSize(600);
+        assertThat(survives(context -> AppReport.ofHostname(context, APP)).rows())
+                .hasSize(1);
+        assertThat(survives(context -> ClusterSettings.set(context, old -> old.withBudget(900)))
+                        .budget())
+                .isEqualTo(900);
+        assertThat(survives(context -> AppRestart.run(context, APP, LIMIT)).orElseThrow())
+                .isIn("a", "b");
+        String box = survives(context -> AppMove.run(context, APP, null, LIMIT, Progress.NONE))
+                .to();
+        assertThat(survives(context -> Draining.drain(context, box, LIMIT, Progress.NONE))
+                        .intValue())
+                .isPositive();
+        assertThat(survives((Context context) -> Draining.undrain(context, box)))
+                .isTrue();
+        assertThat(changes(hosts -> hosts.remove(List.of("a1.example"), Progress.NONE))
+                        .intValue())
+                .isOne();
+        assertThat(changes(hosts -> hosts.deleteApp(APP)).intValue()).isOne();
+        assertThat(changes(hosts -> hosts.collect(1, Progress.NONE)).forgotten())
+                .isOne();
+        assertThat(survives(context -> Recovery.run(context, Progress.NONE)).hostnames())
+                .isEqualTo(598);
+    }
+
+    private <T> T changes(Function<HostChanges, CompletableFuture<T>> change) {
+        return survives(context -> change.apply(new HostChanges(context)));
+    }
+
+    private <T> T survives(Function<Context, CompletableFuture<T>> command) {
+        Set<String> failed = desk.bench.failEachOnce("command");
+        T result = desk.bench.await(command.apply(desk.bench.context("command")));
+        assertThat(failed).isNotEmpty();
+        return result;
+    }
+}
