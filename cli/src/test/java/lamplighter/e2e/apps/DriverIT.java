@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +93,22 @@ class DriverIT {
         edge.served("blog.test");
 
         assertThat(edge.served("shop.test").path("app").asText()).isEqualTo("shop.test");
+    }
+
+    @Test
+    void aRequestWhoseAppIsStartingWhenTheLeaseLapsesIsHeldAndThenServed() throws IOException {
+        Daemon box = startBox("[ \"$1\" = start ] && [ ! -e began ] && touch began && exec sleep 600");
+        cluster.awaitSettled(1);
+        await().atMost(PATIENCE).until(() -> edge.admin("/v1/hostnames/shop.test").statusCode() == 200);
+        var reply = CompletableFuture.supplyAsync(() -> edge.request("GET", "shop.test", "/"));
+        await().atMost(PATIENCE).until(() -> Files.exists(dir.resolve("began")));
+
+        cluster.store().signal("STOP");
+        await().atMost(PATIENCE).until(() -> box.log().contains("lapsed while it was starting"));
+        cluster.store().signal("CONT");
+
+        assertThat(reply.join().statusCode()).isEqualTo(200);
+        assertThat(box.log()).doesNotContain("app shop.test failed");
     }
 
     @Test
