@@ -50,7 +50,8 @@ An heir must learn which apps are awake, and boxes have no catalog.
 | An edge's hint | Needs an edge, and says only what is asked for during the wait. It would add the sleeping apps that are wanted, which go unprepared now. |
 | **The owner's beat** | Chosen: one read for each owner, and only on boxes that prepare. The same list serves `apps top`, `status` and rebalancing. |
 
-The list was first 128 apps in every beat, about 10 KB. Boxes that do not prepare now list 20, and any that are failing or hold streams.
+The list was first 128 objects in every beat. At the reference size that took beats past 8 KiB, where the store's audit log leaves a body out,
+and drills could no longer see a seal. Entries are now arrays, within 4 KiB, and boxes that do not prepare list 20 and any that fail or hold streams.
 
 A slot with no long request is quiet at once, which leaves its heir no time. Boxes cannot tell each other that they are ready, so the
 owner waits a fixed `--prepare-lead`. Its apps serve meanwhile, so that costs only the drain's length.

@@ -2,14 +2,12 @@ package lamplighter.box.apps;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.protocol.catalog.AppName;
 import lamplighter.protocol.membership.AppLoad;
@@ -25,12 +23,8 @@ import org.jspecify.annotations.Nullable;
  * traffic thread. A tenure that nobody has asked for costs nothing here.
  */
 public final class HostedApps implements Apps {
-    private static final int ALWAYS_LISTED = 20;
     private static final Duration SURVEY_GAP = Duration.ofSeconds(1);
     private static final Duration SHORTEST_SURVEY_GAP = Duration.ofMillis(50);
-    private static final Comparator<AppLoad> TROUBLED_THEN_BUSIEST = Comparator.<AppLoad, Boolean>comparing(
-                    app -> app.trouble() == null)
-            .thenComparing(Comparator.comparingInt(AppLoad::perMinute).reversed());
 
     private final App.Factory factory;
     private final AppTimeouts timeouts;
@@ -99,23 +93,10 @@ public final class HostedApps implements Apps {
                     () -> {
                         var all = new ArrayList<AppLoad>();
                         appsBySlot.values().forEach(slotApps -> slotApps.survey(all::add));
-                        load = worthListing(all);
+                        load = AppLoad.worthListing(all, prepares());
                         surveyLater();
                     });
         }
-    }
-
-    /** Every beat carries the list, so the less busy apps are named only if an heir or a warden has a use for them. */
-    private List<AppLoad> worthListing(List<AppLoad> all) {
-        all.sort(TROUBLED_THEN_BUSIEST);
-        return IntStream.range(0, all.size())
-                .filter(rank -> rank < ALWAYS_LISTED
-                        || prepares()
-                        || all.get(rank).trouble() != null
-                        || all.get(rank).lasting() > 0)
-                .limit(AppLoad.MOST_LISTED)
-                .mapToObj(all::get)
-                .toList();
     }
 
     /** Any thread may ask. */

@@ -99,7 +99,8 @@ class DriverIT {
     void aRequestWhoseAppIsStartingWhenTheLeaseLapsesIsHeldAndThenServed() throws IOException {
         Daemon box = startBox("[ \"$1\" = start ] && [ ! -e began ] && touch began && exec sleep 600");
         cluster.awaitSettled(1);
-        await().atMost(PATIENCE).until(() -> edge.admin("/v1/hostnames/shop.test").statusCode() == 200);
+        await().atMost(PATIENCE)
+                .until(() -> edge.admin("/v1/hostnames/shop.test").statusCode() == 200);
         var reply = CompletableFuture.supplyAsync(() -> edge.request("GET", "shop.test", "/"));
         await().atMost(PATIENCE).until(() -> Files.exists(dir.resolve("began")));
 

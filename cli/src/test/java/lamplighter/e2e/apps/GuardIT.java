@@ -135,7 +135,7 @@ class GuardIT {
             while (scene.box().process().isAlive()) {
                 assertThat(edge.request("POST", scene.app(), "/").statusCode()).isEqualTo(200);
             }
-            events.awaitClosed();
+            events.readThrough("\r\n0\r\n\r\n"); // Its last chunk.
         }
 
         assertThat(slow.get().body()).isEqualTo("slow");

@@ -46,7 +46,7 @@ public interface Apps {
     /** This box expects to inherit the app, and may fetch its code and data. Nothing may be started. */
     default void prepare(String app) {}
 
-    /** At most {@link AppLoad#MOST_LISTED}: the apps in trouble, and then those awake, busiest first. */
+    /** The apps that are in trouble or awake, and {@linkplain AppLoad#worthListing worth listing}. */
     default List<AppLoad> load() {
         return List.of();
     }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class ModelApps implements Apps {
     private static final long IDLE_TIMEOUT = 20 * Timeline.SECOND;
 
+    /** About what fits in a beat. */
+    private static final int MOST_LISTED = 100;
+
     /** Twice the default drain timeout. */
     private static final long LONGEST_QUIET_WAIT = 20 * Timeline.SECOND;
 
@@ -152,7 +155,7 @@ public final class ModelApps implements Apps {
                     .keySet()
                     .forEach(app -> load.add(new AppLoad(app, tenure.slot(), 1, apps.requests, lasting, null))));
         }
-        return load.subList(0, Math.min(load.size(), AppLoad.MOST_LISTED));
+        return load.subList(0, Math.min(load.size(), MOST_LISTED));
     }
 
     @Override
