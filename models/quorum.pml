@@ -16,7 +16,7 @@
 #define LONG  2
 #define NONE  0
 
-/* Quorum.toSeal and Quorum.toServe */
+/* WitnessTerm.toSeal and WitnessTerm.toServe */
 #ifndef WITHOUT_A_QUORUM_TO_SEAL
 #define TO_SEAL (EDGES > 1 -> 2 : 1)
 #else
@@ -98,7 +98,7 @@ inline obey(beat) {
     fi
 }
 
-/* BeatWriter.allowsUntil */
+/* BeatWriter.allowsUntil and Vouching.allowsUntil */
 inline beatsAllow() {
     allows = true;
     obey(acknowledged);

@@ -8,6 +8,7 @@ import lamplighter.cli.cluster.ClusterCommand;
 import lamplighter.cli.cluster.InitCommand;
 import lamplighter.cli.cluster.RecoverCommand;
 import lamplighter.cli.fleet.BoxesCommand;
+import lamplighter.cli.fleet.ConfirmDownCommand;
 import lamplighter.cli.fleet.DrainCommand;
 import lamplighter.cli.fleet.EvictCommand;
 import lamplighter.cli.fleet.StatusCommand;
@@ -33,6 +34,7 @@ final class Commands {
             "drain",
             "undrain",
             "evict",
+            "confirm-down",
             "cluster",
             "doctor",
             "recover",
@@ -63,6 +65,7 @@ final class Commands {
             case "boxes" -> new BoxesCommand();
             case "drain" -> new DrainCommand();
             case "undrain" -> new UndrainCommand();
+            case "confirm-down" -> new ConfirmDownCommand();
             case "evict" -> new EvictCommand();
             case "cluster" -> new ClusterCommand();
             case "doctor" -> new DoctorCommand();

@@ -37,7 +37,7 @@ class FormatTest {
     private static final String BEAT = """
             {"incarnation":"i1","sequence":9,"profile":%s,"state":"SEALED","leaseMillis":8000,"admitted":5,\
             "follows":["i0"],"strikes":1,"uptimeMillis":60000,"load":{"slots":2,"digest":12,"busy":[1]},\
-            "witness":{"edge":"e1/r","term":4,"leaseMillis":3500},\
+            "witnesses":{"number":4,"edges":["e1/r"],"leaseMillis":3500,"ridesOut":true},\
             "verdict":{"write":"w","cause":"silent","crashed":true}}""".formatted(PROFILE);
 
     record Golden(Class<?> type, String text) {}
@@ -76,9 +76,13 @@ class FormatTest {
                 new Golden(ToBox.class, """
                         {"type":"Vouch","term":4,"serial":6}"""),
                 new Golden(ToBox.class, """
-                        {"type":"Withdrawal","box":"b1","incarnation":"i1","term":4}"""),
+                        {"type":"Withdrawal","box":"b1","incarnation":"i1","term":4,"beat":9}"""),
+                new Golden(ToBox.class, """
+                        {"type":"Silent","box":"b1"}"""),
                 new Golden(ToEdge.class, """
-                        {"type":"Challenge","term":4,"serial":6}"""),
+                        {"type":"Revocation","box":"b1","incarnation":"i1","term":4}"""),
+                new Golden(ToEdge.class, """
+                        {"type":"VouchRequest","term":4,"serial":6,"leaseMillis":1000,"beat":9}"""),
                 new Golden(ToEdge.class, """
                         {"type":"Word","hint":2,"leaseMillis":7000,"epoch":5,\
                         "held":[{"slot":4,"generation":3,"catalog":2,"leaving":false}],"dropped":[1]}"""));
@@ -140,5 +144,14 @@ class FormatTest {
 
     private static String rewritten(String text, Class<?> type) {
         return new String(Json.encode(Json.decode(text.getBytes(UTF_8), type).orElseThrow()), UTF_8);
+    }
+
+    @Test
+    void aBeatThatNamesASingleWitnessOpensAndHasItsLongLease() {
+        String old = BEAT.replaceFirst(
+                "\"witnesses\":[^}]*}", "\"witness\":{\"edge\":\"e1/r\",\"term\":4,\"leaseMillis\":3500}");
+        Beat beat = Beat.decode(old.getBytes(UTF_8)).orElseThrow();
+        assertThat(beat.witnesses()).isNull();
+        assertThat(beat.leaseMillis()).isEqualTo(8000);
     }
 }

@@ -105,6 +105,10 @@ final class ScenarioCommand implements Callable<Integer> {
             return settings.withBudget(Integer.parseInt(value));
         } else if (setting.matches("rebalance=(on|off)")) {
             return settings.withRebalance(value.equals("on"));
+        } else if (setting.matches("witness-lease=[0-9.]+s")) {
+            return settings.withWitnessLeaseMillis(Math.round(1000 * Double.parseDouble(value.replace("s", ""))));
+        } else if (setting.matches("ride-out=(on|off)")) {
+            return settings.withRideOut(value.equals("on"));
         } else if (setting.matches("witness=(on|off)")) {
             return settings.withWitness(value.equals("on"));
         } else if (setting.matches("orphan-wait=[0-9.]+s")) {

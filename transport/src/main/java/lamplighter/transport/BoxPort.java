@@ -3,6 +3,7 @@ package lamplighter.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.LinkChannel;
 import lamplighter.transport.net.DiscardingHandler;
+import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
 import lamplighter.transport.tls.MutualTls;
@@ -29,6 +31,9 @@ import lamplighter.transport.tls.MutualTls;
 /** A box's {@code --listen} port: links and requests, from known edges only. No byte is acted on before that check. */
 public final class BoxPort {
     private static final int CHECK_SECONDS = 10;
+
+    /** Links leave the thread that accepted them, so that no traffic can hold up a vouch. */
+    private static final EventLoopGroup LINKS = EventLoops.create("link", 1);
 
     private final MutualTls tls;
     private final Relay relay;
@@ -99,12 +104,23 @@ public final class BoxPort {
                 } else {
                     relay.turnAway(channel, Answers.UNTRUSTED);
                 }
+                resume();
             } else if (known) {
-                LinkChannel.accept(channel, protocol, links);
+                var _ = channel.deregister()
+                        .addListener(_ -> LINKS.register(channel).addListener(this::moved));
             } else {
                 Sockets.closeNow(channel);
-                return;
             }
+        }
+
+        private void moved(Future<?> registered) {
+            if (registered.isSuccess() && channel.isActive()) {
+                LinkChannel.accept(channel, protocol, links);
+                resume();
+            }
+        }
+
+        private void resume() {
             channel.config().setAutoRead(true);
             ChannelHandlerContext context = channel.pipeline().context(this);
             List<Object> bytes = List.copyOf(early);

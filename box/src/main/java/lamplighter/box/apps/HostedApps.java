@@ -149,6 +149,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public Duration freezeTime() {
+        return guard == null ? Duration.ZERO : guard.freezeTime();
+    }
+
+    @Override
     public void freeze() {
         setLapsed(true);
     }

@@ -92,6 +92,10 @@ public final class GuardLink {
         pipe.send(new ToGuard.Lease(current, until.nanos()));
     }
 
+    public Duration freezeTime() {
+        return runner == null ? Duration.ZERO : runner.kind().freezeTime();
+    }
+
     public void setLapsed(boolean lapsed) {
         if (runner != null) {
             pipe.send(new ToGuard.Lapse(lapsed));

@@ -191,7 +191,7 @@ final class CommandRunner implements Runner {
 
     @Override
     public Duration freezeTime() {
-        return Duration.ofMillis(100).plus(priority.possibleDelay());
+        return RunnerSettings.Kind.COMMAND.freezeTime().plus(priority.possibleDelay());
     }
 
     /** Queues behind the calls that are already waiting, so that they share one sweep. */

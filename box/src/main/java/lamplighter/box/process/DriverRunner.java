@@ -162,6 +162,6 @@ final class DriverRunner implements Runner {
 
     @Override
     public Duration freezeTime() {
-        return Duration.ofMillis(750);
+        return RunnerSettings.Kind.DRIVER.freezeTime();
     }
 }

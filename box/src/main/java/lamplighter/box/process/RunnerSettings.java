@@ -34,7 +34,12 @@ public record RunnerSettings(
     /** Which flag named the program. */
     public enum Kind {
         COMMAND,
-        DRIVER
+        DRIVER;
+
+        /** As {@link Runner#freezeTime}. */
+        public Duration freezeTime() {
+            return Duration.ofMillis(this == DRIVER ? 750 : 100);
+        }
     }
 
     /** The start of a command line that executes the rest as the user of that run. In the agent only. */

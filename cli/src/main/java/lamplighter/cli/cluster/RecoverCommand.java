@@ -4,6 +4,7 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.protocol.operator.recovery.Recovery;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "recover",
@@ -18,10 +19,15 @@ public final class RecoverCommand extends ReportingCommand {
             "if the bucket was restored from an older copy, the commits and the changes to hostnames"
                     + " made since then are lost too; it has forgotten them, so they cannot be listed";
 
+    @Option(
+            names = "--none-cut-off",
+            description = "Needed with ride-out=on: says that every site is off or reaches the bucket.")
+    private boolean noneCutOff;
+
     @Override
     protected int run() {
         createBucket();
-        Recovery.Result result = await(context -> Recovery.run(context, progress()));
+        Recovery.Result result = await(context -> Recovery.run(context, noneCutOff, progress()));
         var json = object().put("generation_floor", result.floor())
                 .put("boxes_fenced", result.boxesFenced())
                 .put("hostnames", result.hostnames());

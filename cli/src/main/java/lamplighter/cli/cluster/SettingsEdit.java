@@ -50,14 +50,17 @@ final class SettingsEdit {
                 steps.add(settings -> settings.withBudget(Converters.wholeNumber(key, value, 100, 1_000_000)));
             case "rebalance" -> steps.add(settings -> settings.withRebalance(isOn(key, value)));
             case "witness" -> steps.add(settings -> settings.withWitness(isOn(key, value)));
+            case "witness-lease" -> steps.add(settings -> settings.withWitnessLeaseMillis(leaseMillis(value)));
+            case "ride-out" -> steps.add(settings -> settings.withRideOut(isOn(key, value)));
             case "orphan-wait" ->
                 steps.add(settings -> settings.withOrphanWaitMillis(
                         value.equals("0") ? 0 : Durations.parse(value).toMillis()));
             case "retry-reads" -> steps.add(settings -> settings.withRetryReads(isOn(key, value)));
             case "slots" -> slots = OptionalInt.of(Converters.wholeNumber(key, value, 1, Wire.MOST_SLOTS));
             default ->
-                throw new IllegalArgumentException("there is no setting '" + key
-                        + "': the keys are lease, budget, rebalance, witness, orphan-wait, retry-reads and slots");
+                throw new IllegalArgumentException(
+                        "there is no setting '" + key
+                                + "': the keys are lease, budget, rebalance, witness, witness-lease, ride-out, orphan-wait, retry-reads and slots");
         }
     }
 

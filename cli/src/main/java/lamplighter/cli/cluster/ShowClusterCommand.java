@@ -25,6 +25,7 @@ final class ShowClusterCommand extends ReportingCommand {
         CatalogHead catalog = view.catalog();
         Duration lease = roster.timings().lease();
         String leaseSetting = settings.leaseMillis() == 0 ? "auto" : Durations.format(lease);
+        String witnessLease = Durations.format(settings.witnessLease());
         String orphanWait = Durations.format(Duration.ofMillis(settings.orphanWaitMillis()));
 
         var json = object().put("cluster", view.id()).put("format", format);
@@ -33,6 +34,8 @@ final class ShowClusterCommand extends ReportingCommand {
                 .put("budget", settings.budget())
                 .put("rebalance", onOrOff(settings.rebalance()))
                 .put("witness", onOrOff(settings.witness()))
+                .put("witness-lease", witnessLease)
+                .put("ride-out", onOrOff(settings.rideOut()))
                 .put("orphan-wait", orphanWait)
                 .put("retry-reads", onOrOff(settings.retryReads()))
                 .put("slots", catalog.slotLimit());
@@ -56,6 +59,8 @@ final class ShowClusterCommand extends ReportingCommand {
                         .row("budget", settings.budget() + " requests a second")
                         .row("rebalance", onOrOff(settings.rebalance()))
                         .row("witness", onOrOff(settings.witness()))
+                        .row("witness-lease", witnessLease)
+                        .row("ride-out", onOrOff(settings.rideOut()))
                         .row("orphan-wait", orphanWait)
                         .row("retry-reads", onOrOff(settings.retryReads()))
                         .row("slots", catalog.slotLimit() + " (" + roster.slots() + " in use)"));

@@ -9,10 +9,12 @@ import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.Durations;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.status.BoxReport;
 import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.roster.Member;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -63,7 +65,7 @@ public final class BoxesCommand extends ReportingCommand {
                     .put("slots", beat.load().slots())
                     .put("beat_age_ms", box.beatAge().toMillis())
                     .put("lease_ms", beat.leaseMillis())
-                    .put("witnessed", beat.witness() != null)
+                    .put("witnessed", beat.witnesses() != null)
                     .put("uptime_ms", beat.uptimeMillis());
             table.row(
                     box.name(),
@@ -73,12 +75,19 @@ public final class BoxesCommand extends ReportingCommand {
                     beat.load().slots(),
                     profile.weight(),
                     Words.span(box.beatAge()) + " ago",
-                    Durations.format(beat.lease()) + (beat.witness() == null ? "" : " witnessed"),
+                    Durations.format(beat.lease()) + witnessed(beat.witnesses()),
                     Words.span(Duration.ofMillis(beat.uptimeMillis())),
                     profile.version(),
                     profile.address());
         }
         report(json, table);
         return 0;
+    }
+
+    private static String witnessed(@Nullable WitnessTerm term) {
+        return term == null
+                ? ""
+                : ", witnessed " + Durations.format(term.lease()) + " by "
+                        + term.edges().size();
     }
 }

@@ -19,6 +19,7 @@ import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.status.BoxReport;
 import lamplighter.protocol.operator.status.Status;
+import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -58,6 +59,7 @@ public final class StatusCommand extends ReportingCommand {
         tally(status.boxes(), BoxReport::state).forEach(json.putObject("states")::put);
         tally(beating(status), box -> profile(box).version()).forEach(json.putObject("versions")::put);
         tally(beating(status), box -> profile(box).pool()).forEach(json.putObject("pools")::put);
+        unconfirmed(roster).forEach(json.putArray("unconfirmed_boxes")::add);
         var failing = json.putArray("failing_apps");
         status.boxes()
                 .forEach(box -> box.failingApps()
@@ -90,6 +92,12 @@ public final class StatusCommand extends ReportingCommand {
                 .forEach(gone -> summary.row(
                         "Left",
                         "%s at %s: %s".formatted(gone.box(), Words.moment(gone.at(), status.now()), gone.cause())));
+        if (!unconfirmed(roster).isEmpty()) {
+            summary.row(
+                    "WAITING",
+                    "boxes may be serving, cut off with their witnesses. Once you know that they are off: lamplighter confirm-down "
+                            + String.join(" ", unconfirmed(roster)));
+        }
         status.examples()
                 .forEach(dark -> summary.row(
                         "Dark", dark.row().hostname() + ": " + dark.standing().whyDark()));
@@ -99,6 +107,14 @@ public final class StatusCommand extends ReportingCommand {
                 .limit(FAILING_SHOWN)
                 .forEach(line -> summary.row("Failing", line));
         return beating(status).isEmpty() ? summary.toString() : "%s%n%n%s".formatted(summary, pools(status));
+    }
+
+    private static List<String> unconfirmed(Roster roster) {
+        return roster.unconfirmed().stream()
+                .map(Departure::box)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private static Table pools(Status status) {

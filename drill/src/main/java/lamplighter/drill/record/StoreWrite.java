@@ -113,7 +113,7 @@ public record StoreWrite(
                         body.path("admitted").asLong() > 0,
                         state.equals("SEALED") || state.equals("COLLECTED"),
                         state.equals("EVICTED"),
-                        body.hasNonNull("witness"),
+                        body.hasNonNull("witness") || body.hasNonNull("witnesses"),
                         body.at("/verdict/cause").asText());
     }
 

@@ -20,6 +20,7 @@ import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.warden.WardenRole;
+import lamplighter.protocol.witness.ShortLease;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class Box {
     private final Apps apps;
     private final RosterFollower follower;
     private final WardenRole warden;
+    private final ShortLease shortLease;
     private final EdgeDirectory edges;
     private final Gate gate;
     private final Scope running;
@@ -60,8 +62,14 @@ public final class Box {
         this.apps = apps;
         running = new Scope(context);
         follower = new RosterFollower(context, this::rosterRead);
-        warden = new WardenRole(running.context(), follower, profile.box(), () -> current == null ? "" : current.id());
+        warden = new WardenRole(
+                running.context(),
+                follower,
+                profile.box(),
+                () -> current == null ? "" : current.id(),
+                this::sendToEdge);
         polling = new RosterPolling(running, follower, warden.takeover(), this::awaited, this::rosterRead);
+        shortLease = new ShortLease(apps.freezeTime());
         edges = new EdgeDirectory(context);
         gate = new LeaseGate(context.scheduler(), () -> current);
     }
@@ -168,7 +176,7 @@ public final class Box {
             current.rosterRead();
         } else if (claiming == null && !killing && !halted && drained == null) {
             claiming = new Scope(context);
-            new NameClaim(claiming.context(), profile.box(), past, this::incarnate).look();
+            new NameClaim(claiming.context(), profile.box(), past, follower::roster, this::incarnate).look();
         }
         warden.reconsider();
         polling.schedule();
@@ -181,9 +189,15 @@ public final class Box {
         }
     }
 
+    private void sendToEdge(String edge, ToEdge message) {
+        if (current != null) {
+            current.send(edge, message);
+        }
+    }
+
     private void incarnate(NameClaim.Vacancy vacancy) {
         stopClaiming();
-        var incarnation = new Incarnation(context, profile, vacancy, follower, warden, apps, new Agent());
+        var incarnation = new Incarnation(context, profile, vacancy, follower, warden, shortLease, apps, new Agent());
         current = incarnation;
         incarnation.start();
         polling.expectNews();

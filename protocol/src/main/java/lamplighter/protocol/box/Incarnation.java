@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
@@ -31,6 +30,7 @@ import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.warden.WardenRole;
+import lamplighter.protocol.witness.ShortLease;
 import lamplighter.protocol.witness.Vouching;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +86,7 @@ final class Incarnation {
             NameClaim.Vacancy vacancy,
             RosterFollower follower,
             WardenRole warden,
+            ShortLease shortLease,
             Apps apps,
             Agent agent) {
         scope = new Scope(outer);
@@ -105,7 +106,7 @@ final class Incarnation {
         reachability = new Reachability(context, beatWriter, lease, follower);
         condition = new Condition(context, vacancy.strikes());
         edgeSessions = new EdgeSessions(scope, id, new ForEdgeSessions());
-        vouching = new Vouching(context, profile.pool(), new ForVouching());
+        vouching = new Vouching(context, shortLease, new ForVouching());
         this.warden = warden;
     }
 
@@ -140,6 +141,10 @@ final class Incarnation {
 
     LinkListener<ToBox> accept(Link<ToEdge> link) {
         return edgeSessions.accept(link);
+    }
+
+    void send(String edge, ToEdge message) {
+        edgeSessions.send(edge, message);
     }
 
     void start() {
@@ -194,7 +199,7 @@ final class Incarnation {
         known = roster;
         if (holdings != null) {
             holdings.reconcile();
-            vouching.want(roster.settings().witness());
+            vouching.follow(roster.settings());
         }
         if (warden.isOn()) {
             edgeSessions.tellAll(); // Edges hear of a new epoch from its writer sooner than from their next poll.
@@ -218,9 +223,10 @@ final class Incarnation {
 
     private void updateLease() {
         if (self != null) {
-            LocalTick allowed = beatWriter.allowsUntil();
-            LocalTick horizon = vouching.horizon();
-            lease.update(horizon == null ? allowed : allowed.orEarlier(horizon));
+            if (lease.runsOnBeats()) {
+                vouching.leaseRuns();
+            }
+            lease.update(vouching.allowsUntil(beatWriter.allowsUntil()), vouching.ridesUntil());
         }
     }
 
@@ -247,7 +253,7 @@ final class Incarnation {
                     vacancy.strikes(),
                     context.now().since(born).toMillis(),
                     holdings == null ? Beat.Load.NONE : holdings.load(),
-                    vouching.named(),
+                    vouching.beatSent(),
                     follower.revisionClock().bearings(context.now()),
                     null);
         }
@@ -258,8 +264,8 @@ final class Incarnation {
         }
 
         @Override
-        public LocalTick vouchedUntil(Beat.Witnessed term) {
-            return vouching.vouchedUntil(term);
+        public void landed(long sequence) {
+            vouching.beatLanded(sequence);
         }
 
         @Override
@@ -292,6 +298,12 @@ final class Incarnation {
         }
 
         @Override
+        public void confirmed() {
+            vouching.leaseRuns();
+            requireNonNull(holdings).resume();
+        }
+
+        @Override
         public void began() {
             if (lapsedAt != null) {
                 context.report(
@@ -303,7 +315,6 @@ final class Incarnation {
             lapsedAt = null;
             reachability.leaseBegan();
             edgeSessions.tellAll();
-            requireNonNull(holdings).resume();
         }
 
         @Override
@@ -311,14 +322,25 @@ final class Incarnation {
             lapsedAt = context.now();
             apps.freeze();
             edgeSessions.tellAll();
-            context.report(Event.LAPSED, "the lease lapsed, and the apps are frozen: " + beatWriter.trouble());
+            context.report(
+                    Event.LAPSED,
+                    "the lease lapsed, and the apps are frozen: "
+                            + (context.now().isBefore(beatWriter.allowsUntil().minus(Lease.STOP_MARGIN))
+                                    ? "its witnesses' vouches were late"
+                                    : beatWriter.trouble()));
+            warden.withdrawals().disturbed();
         }
     }
 
     private final class ForHoldings implements Holdings.Host {
         @Override
         public boolean leaseRunning() {
-            return lease.isRunning();
+            return lease.runsOnBeats();
+        }
+
+        @Override
+        public boolean isRidingOut() {
+            return lease.isRunning() && !lease.runsOnBeats();
         }
 
         @Override
@@ -350,12 +372,15 @@ final class Incarnation {
 
         @Override
         public Collection<Holding> holdings() {
-            return holdings == null ? List.of() : holdings.all();
+            return holdings == null
+                    ? List.of()
+                    : holdings.all().stream().filter(Holding::mayWake).toList();
         }
 
         @Override
         public @Nullable Holding holding(int slot) {
-            return holdings == null ? null : holdings.get(slot);
+            Holding holding = holdings == null ? null : holdings.get(slot);
+            return holding != null && holding.mayWake() ? holding : null;
         }
 
         @Override
@@ -371,6 +396,7 @@ final class Incarnation {
                 }
                 case ToBox.Vouch vouch -> vouching.received(edge, vouch);
                 case ToBox.Withdrawal withdrawal -> warden.withdrawn(edge, withdrawal);
+                case ToBox.Silent silent -> warden.reportedSilent(silent.box());
                 case ToBox.Hello _ -> {}
             }
         }
@@ -383,13 +409,13 @@ final class Incarnation {
         }
 
         @Override
-        public void send(String edge, ToEdge.Challenge challenge) {
-            edgeSessions.send(edge, challenge);
+        public void send(String edge, ToEdge message) {
+            edgeSessions.send(edge, message);
         }
 
         @Override
-        public Set<Beat.Witnessed> binding() {
-            return beatWriter.witnesses();
+        public void quorumLost() {
+            warden.withdrawals().disturbed();
         }
 
         @Override
@@ -403,7 +429,7 @@ final class Incarnation {
         }
 
         @Override
-        public void renamed() {
+        public void beatSoon() {
             beatWriter.beatSoon();
         }
     }

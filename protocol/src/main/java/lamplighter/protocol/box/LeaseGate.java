@@ -27,7 +27,7 @@ final class LeaseGate implements Gate {
         Incarnation incarnation = current.get();
         Holdings holdings = incarnation == null ? null : incarnation.holdings();
         Holding holding = holdings == null ? null : holdings.get(slot);
-        if (incarnation == null || holding == null || holding.generation() != generation) {
+        if (incarnation == null || holding == null || holding.generation() != generation || !holding.mayWake()) {
             return new Refused(Refusal.NOT_OWNER);
         } else if (!holding.isOpen()) {
             return new Refused(Refusal.MOVING);
@@ -62,7 +62,7 @@ final class LeaseGate implements Gate {
         Holdings holdings = incarnation == null ? null : incarnation.holdings();
         var open = new ArrayList<Tenure>();
         for (Holding holding : holdings == null ? List.<Holding>of() : holdings.all()) {
-            if (holding.isOpen()) {
+            if (holding.isOpen() && holding.mayWake()) {
                 open.add(holding);
             }
         }

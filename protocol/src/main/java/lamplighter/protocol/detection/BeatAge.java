@@ -127,6 +127,10 @@ record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since,
         return stampsAgree && !now.isBefore(watchEnds(stated));
     }
 
+    boolean hasGoneBack() {
+        return order == Order.WENT_BACK;
+    }
+
     private Duration leaseFor(Duration stated) {
         return order == Order.WENT_BACK ? Timings.LONGEST_LEASE : stated;
     }

@@ -96,6 +96,12 @@ public final class BeatTable {
         return beats.values();
     }
 
+    @Nullable
+    Beat lastRead(String box) {
+        ObservedBeat observed = beats.get(box);
+        return observed == null ? null : observed.beat();
+    }
+
     ObservedBeat of(String box) {
         return beats.computeIfAbsent(box, _ -> new ObservedBeat(box, context.now()));
     }

@@ -8,12 +8,14 @@ import java.util.TreeMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.witness.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the warden has read into the roster's next members. Only the sealed leave (rule 8). */
@@ -24,8 +26,11 @@ public final class MembershipDiff {
     private final RosterFollower follower;
     private final BeatTable table;
     private final BeatScanner scanner;
+    private final Withdrawals withdrawals;
 
-    public MembershipDiff(Context context, RosterFollower follower, BeatTable table, BeatScanner scanner) {
+    public MembershipDiff(
+            Context context, RosterFollower follower, BeatTable table, BeatScanner scanner, Withdrawals withdrawals) {
+        this.withdrawals = withdrawals;
         this.context = context;
         this.follower = follower;
         this.table = table;
@@ -51,7 +56,8 @@ public final class MembershipDiff {
                         member.incarnation(),
                         roster.epoch() + 1,
                         scanner.storeNow(),
-                        death));
+                        death,
+                        mayRideOn(beat, member, roster)));
             }
             if (beat.signal() != observed.signal) {
                 continue;
@@ -75,7 +81,29 @@ public final class MembershipDiff {
                 }
             }
         }
+        roster.unconfirmed().stream()
+                .filter(this::hasStopped)
+                .map(Departure::confirmed)
+                .forEach(left::add);
         return Change.ofMembers(left, joined, states);
+    }
+
+    private static @Nullable WitnessTerm mayRideOn(Beat beat, Member member, Roster roster) {
+        if (beat.incarnation().equals(member.incarnation())) {
+            return beat.witnesses();
+        }
+        return roster.settings().rideOut() && !beat.follows().contains(member.incarnation())
+                ? WitnessTerm.UNKNOWN
+                : null;
+    }
+
+    /** By the word of one of its witnesses, who are asked for it, or of its own agent, which has joined anew. */
+    private boolean hasStopped(Departure gone) {
+        WitnessTerm term = requireNonNull(gone.mayRideOn());
+        withdrawals.revoke(gone.box(), gone.incarnation(), term);
+        Beat successor = table.lastRead(gone.box());
+        return withdrawals.anyFrom(gone.incarnation(), term)
+                || (successor != null && successor.follows().contains(gone.incarnation()));
     }
 
     /** A member whose beats still ask to join cannot read the roster, and so will not claim what it is given. */

@@ -2,6 +2,7 @@ package lamplighter.protocol.detection;
 
 import java.time.Duration;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.witness.Withdrawals;
@@ -18,21 +19,16 @@ final class SealRule {
      * @param stated the lease in this version's body, or null if it has not been read
      * @param missed the {@link WorkingTime} since its next beat fell due
      * @param lull the working time since any other box came back from an outage
-     * @param withdrawal what its witness has said, if anything
+     * @param testimony what its witnesses have said, if it names any
+     * @param calmSince since when the bucket and its own witnesses have been there for this warden
      */
     record Evidence(
             BeatAge age,
             @Nullable Duration stated,
             Duration missed,
             Duration lull,
-            @Nullable Withdrawn withdrawal) {}
-
-    /**
-     * The box's witness has withdrawn, so that only its short lease applies.
-     *
-     * @param missed the {@link WorkingTime} since a live box would have named another witness
-     */
-    record Withdrawn(Withdrawals.Notice notice, Duration missed) {}
+            Withdrawals.@Nullable Testimony testimony,
+            LocalTick calmSince) {}
 
     sealed interface Decision {}
 
@@ -42,34 +38,43 @@ final class SealRule {
     /** Only the body says which lease it stated. It is read while that lease runs, so that the seal is one call. */
     record ReadBody() implements Decision {}
 
-    record Seal(Duration lease, boolean witnessed) implements Decision {}
+    /** Its witnesses must be asked to withdraw, so that it stops as its lease ends. */
+    record Revoke(WitnessTerm term) implements Decision {}
+
+    /** @param mayRideOn the term on which the box may still be serving, if none of its witnesses has answered */
+    record Seal(Duration lease, boolean witnessed, @Nullable WitnessTerm mayRideOn) implements Decision {}
 
     private static final Duration LULL = Spans.times(Timings.BEAT_SLACK, 1.5);
-    private static final Wait FOR_NEWS = new Wait(null);
+    static final Wait FOR_NEWS = new Wait(null);
 
     private SealRule() {}
 
     /** @param deference how long to leave the work to wardens of higher rank */
     static Decision decide(Evidence beat, Duration grace, Duration deference, LocalTick now) {
-        Withdrawn withdrawal = beat.withdrawal();
-        if (beat.stated() == null) {
-            boolean withdrawn = withdrawal != null
-                    && (beat.age().since().isBefore(withdrawal.notice().noticedBy())
-                            || beat.age().watchEnds(withdrawal.notice().lease()).isBefore(now));
-            return withdrawn || isOverdue(beat.missed(), beat.lull(), deference) ? new ReadBody() : FOR_NEWS;
+        Duration lease = beat.stated();
+        if (lease == null) {
+            return isOverdue(beat.missed(), beat.lull(), deference) ? new ReadBody() : FOR_NEWS;
         }
-        Duration lease =
-                withdrawal == null ? beat.stated() : withdrawal.notice().lease();
-        LocalTick over = beat.age().watchEnds(lease);
-        LocalTick due =
-                (withdrawal == null ? over : over.orLater(withdrawal.notice().at())).plus(deference);
-        if (now.isBefore(due)) {
-            return new Wait(due);
+        LocalTick due = beat.age().watchEnds(lease).plus(deference);
+        boolean hadItsChance = reaches(beat.missed(), grace.plus(deference)) && reaches(beat.lull(), LULL);
+        boolean over = hadItsChance && !now.isBefore(due) && beat.age().outlasts(lease, now);
+        Decision plain = over ? new Seal(lease, false, null) : now.isBefore(due) ? new Wait(due) : FOR_NEWS;
+        Withdrawals.Testimony testimony = beat.testimony();
+        if (testimony == null) {
+            return plain;
+        } else if (WitnessedSealRule.mayRide(testimony)) {
+            WitnessTerm term = testimony.term();
+            LocalTick revokedAt = testimony.revokedAt();
+            if (over && revokedAt != null && !now.isBefore(WitnessedSealRule.answerDue(term, revokedAt))) {
+                return new Seal(lease, false, term);
+            }
+            return hadItsChance && !WitnessedSealRule.answerDue(term, now).isBefore(due) ? new Revoke(term) : FOR_NEWS;
         }
-        boolean hadItsChance = withdrawal == null
-                ? reaches(beat.missed(), grace.plus(deference)) && reaches(beat.lull(), LULL)
-                : reaches(withdrawal.missed(), Withdrawals.GRACE);
-        return hadItsChance && beat.age().outlasts(lease, now) ? new Seal(lease, withdrawal != null) : FOR_NEWS;
+        LocalTick notBefore =
+                testimony.at().orLater(beat.calmSince().plus(grace)).plus(deference);
+        Decision early = WitnessedSealRule.early(beat.age(), testimony, notBefore, now);
+        // Witnesses that withdrew because they were asked to have not found the box silent.
+        return over || early.equals(FOR_NEWS) || testimony.revokedAt() != null ? plain : early;
     }
 
     /** Whether it has missed a beat that it had the chance to write. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.RosterFollower;
@@ -58,6 +59,9 @@ public final class Sealer {
                             scanner.read(observed);
                         }
                     }
+                    case SealRule.Revoke(WitnessTerm term) ->
+                        withdrawals.revoke(
+                                observed.box, requireNonNull(observed.beat()).incarnation(), term);
                     case SealRule.Seal seal -> seal(observed, requireNonNull(observed.beat()), seal);
                 }
             }
@@ -65,23 +69,34 @@ public final class Sealer {
         return next;
     }
 
+    /**
+     * A witness has news of the box, so its beat is read now, and the seal is one call.
+     *
+     * @param again whether to read it even if the version last listed has been read
+     */
+    public void readAhead(String box, boolean again) {
+        if (table.member(box) != null && (again || !table.of(box).isRead())) {
+            scanner.read(table.of(box));
+        }
+    }
+
     private SealRule.Evidence evidence(ObservedBeat observed, BeatAge age) {
         Beat beat = observed.isRead() ? observed.beat() : null;
-        Withdrawals.Notice notice = withdrawals.against(observed.box, beat);
         return new SealRule.Evidence(
                 age,
                 beat == null ? null : beat.lease(),
                 table.missed(observed),
                 table.lull(observed),
-                notice == null
-                        ? null
-                        : new SealRule.Withdrawn(notice, table.silentSince(observed, notice.noticedBy())));
+                beat == null ? null : withdrawals.against(beat),
+                withdrawals.calmSince());
     }
 
     private void seal(ObservedBeat observed, Beat beat, SealRule.Seal seal) {
-        String cause = (seal.witnessed() ? "its witness heard nothing for %s" : "silent for its lease of %s")
+        String cause = (seal.witnessed() ? "its witnesses heard nothing for %s" : "silent for its lease of %s")
                 .formatted(Spans.text(seal.lease()));
-        Beat sealed = beat.sealed(context.uniqueId(), cause, true);
+        Beat sealed = seal.mayRideOn() == null
+                ? beat.sealed(context.uniqueId(), cause, true)
+                : beat.sealedUnconfirmed(context.uniqueId(), cause, seal.mayRideOn());
         scanner.rewrite(
                 observed,
                 sealed,
@@ -103,7 +118,12 @@ public final class Sealer {
             return; // The whole bucket may be lost, and must not be quietly filled again.
         }
         String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
-        Beat standIn = Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted());
+        Beat standIn = Beat.standIn(
+                member.incarnation(),
+                member.profile(),
+                member.state(),
+                member.admitted(),
+                follower.roster().settings().rideOut() ? WitnessTerm.UNKNOWN : null);
         scanner.rewrite(
                 observed,
                 standIn.evicted(context.uniqueId(), cause),

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Hello.class),
     @JsonSubTypes.Type(ToBox.Hint.class),
     @JsonSubTypes.Type(ToBox.Vouch.class),
+    @JsonSubTypes.Type(ToBox.Silent.class),
     @JsonSubTypes.Type(ToBox.Withdrawal.class)
 })
 public sealed interface ToBox {
@@ -43,9 +44,16 @@ public sealed interface ToBox {
      */
     record Reach(boolean works, boolean blamed) {}
 
-    /** A witness's answer to a {@link ToEdge.Challenge}. */
+    /** A witness's answer to a {@link ToEdge.VouchRequest}. */
     record Vouch(long term, long serial) implements ToBox {}
 
-    /** To a warden: the sender's last vouch for that term has run out, and it will never give another. */
-    record Withdrawal(String box, String incarnation, long term) implements ToBox {}
+    /** To a warden: that box has asked the sender for no vouch in half its short lease. Only a hint. */
+    record Silent(String box) implements ToBox {}
+
+    /**
+     * To a warden: the sender's last vouch for that term has run out, and it will never give another.
+     *
+     * @param beat the sequence of a beat that had landed before that vouch was asked for, or 0
+     */
+    record Withdrawal(String box, String incarnation, long term, long beat) implements ToBox {}
 }

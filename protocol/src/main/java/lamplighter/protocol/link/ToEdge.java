@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(ToEdge.Word.class),
     @JsonSubTypes.Type(ToEdge.Ping.class),
-    @JsonSubTypes.Type(ToEdge.Challenge.class)
+    @JsonSubTypes.Type(ToEdge.VouchRequest.class),
+    @JsonSubTypes.Type(ToEdge.Revocation.class)
 })
 public sealed interface ToEdge {
     /**
@@ -39,6 +40,13 @@ public sealed interface ToEdge {
     /** Asks for a {@link ToBox.Hint}, to learn whether the edge reaches the box. */
     record Ping() implements ToEdge {}
 
-    /** Asks the edge to witness this term. */
-    record Challenge(long term, long serial) implements ToEdge {}
+    /**
+     * Asks the edge not to withdraw from this term for that long.
+     *
+     * @param beat the sequence of the box's last acknowledged beat
+     */
+    record VouchRequest(long term, long serial, long leaseMillis, long beat) implements ToEdge {}
+
+    /** From a warden: asks the edge to withdraw from a term of another box, which would otherwise ride on. */
+    record Revocation(String box, String incarnation, long term) implements ToEdge {}
 }

@@ -16,6 +16,7 @@ import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.roster.RevisionClock;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param follows the last few incarnations of this name that are known to have stopped
  * @param vacated why the first of those was sealed; stated only while joining
  * @param strikes how many of its predecessors in a row crashed soon after starting
- * @param witness the edge whose vouches it also needs, if any
+ * @param witnesses the edges whose vouches it also needs. A seal keeps them only if the box may still be riding on them.
  * @param sent when it was sent, by the roster's revisions; may be empty
  * @param verdict present once it is evicted or sealed
  */
@@ -44,7 +45,7 @@ public record Beat(
         int strikes,
         long uptimeMillis,
         Load load,
-        @Nullable Witnessed witness,
+        @Nullable WitnessTerm witnesses,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<RevisionClock.Bearing> sent,
@@ -80,13 +81,6 @@ public record Beat(
         }
     }
 
-    /** The box stops within the short lease of the last vouch for this term from this incarnation of an edge. */
-    public record Witnessed(String edge, long term, long leaseMillis) {
-        public Witnessed {
-            requireNonNull(edge);
-        }
-    }
-
     /** One stored version of a beat. */
     public record Version(String tag, StoreTime stamped) {
         public Version {
@@ -119,7 +113,8 @@ public record Beat(
     }
 
     /** Takes the place of a beat that cannot be read, and so may have stated any lease. */
-    public static Beat standIn(String incarnation, Profile profile, BoxState state, long admitted) {
+    public static Beat standIn(
+            String incarnation, Profile profile, BoxState state, long admitted, @Nullable WitnessTerm term) {
         long lease = Timings.LONGEST_LEASE.toMillis();
         return new Beat(
                 incarnation,
@@ -133,7 +128,7 @@ public record Beat(
                 0,
                 0,
                 Load.NONE,
-                null,
+                term,
                 List.of(),
                 null);
     }
@@ -182,18 +177,23 @@ public record Beat(
 
     /** @param stored the version that holds this beat; without it, the lease counts from the eviction */
     public Beat evicted(String write, String cause, @Nullable Version stored) {
-        return ended(BoxState.EVICTED, new Verdict(write, cause, false, stored));
+        return ended(BoxState.EVICTED, new Verdict(write, cause, false, stored), witnesses);
     }
 
-    /** An eviction stays the cause, whoever seals it. */
+    /** The box is known to have stopped. An eviction stays the cause, whoever seals it. */
     public Beat sealed(String write, String cause, boolean crashed) {
         boolean evicted = state == BoxState.EVICTED;
-        return ended(BoxState.SEALED, new Verdict(write, evicted ? cause() : cause, crashed && !evicted, null));
+        return ended(BoxState.SEALED, new Verdict(write, evicted ? cause() : cause, crashed && !evicted, null), null);
+    }
+
+    /** Sealed on time, though nothing proves that the box has stopped riding on that term. */
+    public Beat sealedUnconfirmed(String write, String cause, WitnessTerm term) {
+        return ended(BoxState.SEALED, requireNonNull(sealed(write, cause, true).verdict()), term);
     }
 
     /** Warns a newcomer under this name that a delete is on its way. */
     public Beat collected(String write) {
-        return ended(BoxState.COLLECTED, new Verdict(write, cause(), false, null));
+        return ended(BoxState.COLLECTED, new Verdict(write, cause(), false, null), witnesses);
     }
 
     /** This beat as a conditional write, padded with spaces so that its size gives its signal. */
@@ -204,7 +204,7 @@ public record Beat(
         return new Write(key(profile.box()), tag, body);
     }
 
-    private Beat ended(BoxState end, Verdict reason) {
+    private Beat ended(BoxState end, Verdict reason, @Nullable WitnessTerm term) {
         return new Beat(
                 incarnation,
                 sequence,
@@ -217,7 +217,7 @@ public record Beat(
                 strikes,
                 uptimeMillis,
                 load,
-                witness,
+                term,
                 sent,
                 reason);
     }

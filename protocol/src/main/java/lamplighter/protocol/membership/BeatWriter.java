@@ -1,9 +1,7 @@
 package lamplighter.protocol.membership;
 
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
@@ -35,8 +33,8 @@ public final class BeatWriter {
         @Nullable
         Duration insistence();
 
-        /** Until when the vouches for that term let the box serve. */
-        LocalTick vouchedUntil(Beat.Witnessed term);
+        /** The beat of that number is the one stored, and no other that was sent can land. */
+        void landed(long sequence);
 
         /** {@link #allowsUntil} may have changed. If a beat is about to be sent, it has not left yet. */
         void termsChanged();
@@ -48,13 +46,13 @@ public final class BeatWriter {
         void wentBack(String evidence);
     }
 
-    private record Terms(LocalTick sent, Duration lease, Beat.@Nullable Witnessed witness) {
+    private record Terms(LocalTick sent, Duration lease) {
         LocalTick until() {
             return sent.plus(Timings.surely(lease));
         }
     }
 
-    private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO, null);
+    private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO);
     private static final Duration LEAST_GAP = Duration.ofMillis(100);
     private static final int UNSETTLED_KEPT = 64;
 
@@ -74,7 +72,6 @@ public final class BeatWriter {
     private Terms acknowledged = EXPIRED;
     private final TreeMap<Long, Terms> unsettled = new TreeMap<>();
     private @Nullable LocalTick strictestUnsettled;
-    private final Set<Beat.Witnessed> unsettledWitnesses = new LinkedHashSet<>();
 
     private Scheduler.Timer step = Scheduler.Timer.NONE;
     private @Nullable LocalTick roundBegan;
@@ -109,30 +106,15 @@ public final class BeatWriter {
 
     /** The earliest that anyone may seal this incarnation, whichever of its beats the bucket holds. */
     public LocalTick allowsUntil() {
-        LocalTick until = strictestUnsettled == null
+        return strictestUnsettled == null
                 ? acknowledged.until()
                 : acknowledged.until().orEarlier(strictestUnsettled);
-        for (Beat.Witnessed witness : witnesses()) {
-            until = until.orEarlier(body.vouchedUntil(witness));
-        }
-        return until;
-    }
-
-    /** The terms that the acknowledged beat and the unsettled ones name. */
-    public Set<Beat.Witnessed> witnesses() {
-        var all = new LinkedHashSet<>(unsettledWitnesses);
-        if (acknowledged.witness() != null) {
-            all.add(acknowledged.witness());
-        }
-        return all;
     }
 
     /** Why the beats allow no more, for the log. */
     public String trouble() {
         Failure failure = context.bucketHealth().lastFailure();
-        if (context.now().isBefore(acknowledged.until()) && !witnesses().isEmpty()) {
-            return "its witness stopped vouching before a beat could name another";
-        } else if (roundBegan == null) {
+        if (roundBegan == null) {
             return "the agent did not run in time to beat: it was paused or starved";
         }
         return "no beat was acknowledged for %s: %s"
@@ -161,15 +143,12 @@ public final class BeatWriter {
             body.stopped("it was silent for a whole lease while joining");
             return;
         }
-        var terms = new Terms(context.now(), beat.lease(), beat.witness());
+        var terms = new Terms(context.now(), beat.lease());
         unsettled.put(sent, terms);
         if (unsettled.size() > UNSETTLED_KEPT) {
             unsettled.pollFirstEntry();
         }
         strictestUnsettled = strictestUnsettled == null ? terms.until() : strictestUnsettled.orEarlier(terms.until());
-        if (terms.witness() != null) {
-            unsettledWitnesses.add(terms.witness());
-        }
         long round = acknowledgedSequence;
         body.termsChanged();
         context.bucket().put(beat.replacing(tag), result -> {
@@ -234,10 +213,10 @@ public final class BeatWriter {
         acknowledged = unsettled.getOrDefault(landed, EXPIRED);
         unsettled.clear();
         strictestUnsettled = null;
-        unsettledWitnesses.clear();
         roundBegan = null;
 
         step = context.at(acknowledged.sent().plus(hasNews ? LEAST_GAP : period(now)), this::beat);
+        body.landed(landed);
         body.termsChanged();
     }
 

@@ -18,6 +18,8 @@ import lamplighter.protocol.time.Spans;
  * write create a missing key, so a box that slept through its seal and the collection of its beat could beat again.
  * Beats are collected only after the roster has dropped them, hence the read.
  *
+ * <p>A box that rides out an outage also serves while the lease waits, for as long as its witnesses allow.
+ *
  * <p>A deadline that was given out is never brought forward. The guard and the edges act on it, and news of an earlier
  * one could reach them after the beat that made it true had reached the bucket. So no beat may state terms that end
  * before {@link #promised}, and a lease shortens only as fast as time passes.
@@ -33,6 +35,9 @@ public final class Lease {
 
         void extended(LocalTick until);
 
+        /** The beats allow it, and the box was a member when they did. */
+        void confirmed();
+
         void began();
 
         void lapsed();
@@ -42,7 +47,10 @@ public final class Lease {
     private final Holder holder;
     private volatile LocalTick until = LocalTick.LONG_AGO;
     private LocalTick allowed = LocalTick.LONG_AGO;
-    private boolean running;
+    /** What the beats allowed while the lease last ran. Only a ride-out takes {@link #until} past it. */
+    private LocalTick runsUntil = LocalTick.LONG_AGO;
+
+    private boolean serving;
     private boolean confirming;
     private Scheduler.Timer expiry = Scheduler.Timer.NONE;
 
@@ -54,6 +62,11 @@ public final class Lease {
     /** Any thread may ask. It reads the clock, and so does not depend on a timer having fired. */
     public boolean isRunning() {
         return context.now().isBefore(until);
+    }
+
+    /** False while the box rides out an outage, and so cannot count on the bucket. */
+    public boolean runsOnBeats() {
+        return context.now().isBefore(runsUntil);
     }
 
     public LocalTick until() {
@@ -72,20 +85,21 @@ public final class Lease {
         return Spans.max(wanted, Spans.min(Timings.LONGEST_LEASE, Duration.ofMillis(millis)));
     }
 
-    /** Takes what the beats now allow. */
-    public void update(LocalTick beatsAllow) {
+    /** Takes what the beats now allow, and what the witnesses allow without them. */
+    public void update(LocalTick beatsAllow, LocalTick rideAllows) {
         allowed = beatsAllow.minus(STOP_MARGIN);
-        lapseIfOver();
-        if (running && until.isBefore(allowed)) {
-            runUntilAllowed();
-        } else if (!running) {
+        if (context.now().isBefore(runsUntil)) {
+            runsUntil = runsUntil.orLater(allowed);
+        } else {
             confirm();
         }
+        serveUntil(runsUntil.orLater(rideAllows.minus(STOP_MARGIN)));
     }
 
     /** For good. */
     public void end() {
         until = LocalTick.LONG_AGO;
+        runsUntil = LocalTick.LONG_AGO;
     }
 
     private void confirm() {
@@ -97,32 +111,39 @@ public final class Lease {
         holder.confirmMembership(() -> {
             confirming = false;
             if (context.now().isBefore(allowedBeforeRead.orEarlier(allowed))) {
-                running = true;
-                runUntilAllowed();
-                holder.began();
+                runsUntil = allowed;
+                serveUntil(allowed);
+                holder.confirmed();
             } else {
                 confirm();
             }
         });
     }
 
-    private void runUntilAllowed() {
-        until = allowed;
-        holder.extended(until);
-        expiry.cancel();
-        expiry = context.at(until, this::expire);
+    private void serveUntil(LocalTick deadline) {
+        lapseIfOver();
+        if (until.isBefore(deadline) && context.now().isBefore(deadline)) {
+            until = deadline;
+            holder.extended(until);
+            expiry.cancel();
+            expiry = context.at(until, this::expire);
+            if (!serving) {
+                serving = true;
+                holder.began();
+            }
+        }
     }
 
     private void expire() {
         lapseIfOver();
-        if (running) {
+        if (serving) {
             expiry = context.at(until, this::expire);
         }
     }
 
     private void lapseIfOver() {
-        if (running && !isRunning()) {
-            running = false;
+        if (serving && !isRunning()) {
+            serving = false;
             expiry.cancel();
             holder.lapsed();
         }

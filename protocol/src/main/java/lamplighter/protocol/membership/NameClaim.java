@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -11,6 +12,8 @@ import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +35,17 @@ public final class NameClaim {
     private final Context context;
     private final String box;
     private final List<String> ownPast;
+    private final Supplier<Roster> roster;
     private final Consumer<Vacancy> vacant;
     private @Nullable LocalTick waitingSince;
 
     /** @param ownPast incarnations that this agent has run and stopped, newest first */
-    public NameClaim(Context context, String box, List<String> ownPast, Consumer<Vacancy> vacant) {
+    public NameClaim(
+            Context context, String box, List<String> ownPast, Supplier<Roster> roster, Consumer<Vacancy> vacant) {
         this.context = context;
         this.box = box;
         this.ownPast = ownPast;
+        this.roster = roster;
         this.vacant = vacant;
     }
 
@@ -57,8 +63,11 @@ public final class NameClaim {
 
     private void judge(Beat beat, ETag tag) {
         boolean deleteIsLost = waitingSince != null && context.elapsed(waitingSince, Timings.LONGEST_LEASE);
-        if (beat.state() == BoxState.SEALED || (beat.state() == BoxState.COLLECTED && deleteIsLost)) {
-            var follows = new ArrayList<>(List.of(beat.incarnation()));
+        boolean free = beat.state() == BoxState.SEALED || (beat.state() == BoxState.COLLECTED && deleteIsLost);
+        // Only the seal says that its box may still be serving, so it must stay until the roster says so too.
+        boolean stopped = beat.witnesses() == null || ownPast.contains(beat.incarnation());
+        if (free && (stopped || hasLeftTheRoster(beat))) {
+            var follows = new ArrayList<>(stopped ? List.of(beat.incarnation()) : List.of());
             if (beat.admitted() == 0) { // Otherwise its own predecessors have left the roster already.
                 follows.addAll(beat.follows());
             }
@@ -81,6 +90,12 @@ public final class NameClaim {
             }
             context.after(Timings.BEAT_SLACK, this::look);
         }
+    }
+
+    private boolean hasLeftTheRoster(Beat beat) {
+        Member member = roster.get().named(box);
+        return roster.get().epoch() >= beat.admitted()
+                && (member == null || !member.incarnation().equals(beat.incarnation()));
     }
 
     private static int strikesAfter(Beat sealed) {

@@ -1,5 +1,6 @@
 package lamplighter.protocol.ownership;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.protocol.membership.AppLoad;
@@ -15,6 +16,11 @@ public interface Apps {
      * {@code until + Lease.STOP_MARGIN} even if the agent is not running, so the guard needs to know.
      */
     void leaseExtended(String incarnation, LocalTick until);
+
+    /** How long before that deadline the guard begins to freeze them. */
+    default Duration freezeTime() {
+        return Duration.ZERO;
+    }
 
     /** The lease has lapsed. */
     void freeze();

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Write;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     it again
  * @param restarts apps that an operator wants restarted, each with the write that asked; the owner removes them once done
  * @param failedOn for each app that does not start, the boxes that have given the slot away for it
+ * @param awaits an earlier owner that may still have been riding out an outage when the slot was claimed
  */
 public record Binding(
         int slot,
@@ -50,7 +52,9 @@ public record Binding(
         SortedMap<String, String> restarts,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        SortedMap<String, List<String>> failedOn) {
+        SortedMap<String, List<String>> failedOn,
+
+        @Nullable Owner awaits) {
 
     public static final String PREFIX = "apps/";
     public static final int MAX_STATE_BYTES = 4096;
@@ -105,7 +109,8 @@ public record Binding(
                 states,
                 purged,
                 new TreeMap<>(),
-                new TreeMap<>());
+                new TreeMap<>(),
+                null);
     }
 
     public static String key(int slot) {
@@ -148,7 +153,8 @@ public record Binding(
                 states,
                 purged,
                 restarts,
-                failedOn);
+                failedOn,
+                awaits);
     }
 
     /** Asks the owner to restart one app. New code may start where the old did not, so its failures are forgotten. */
@@ -170,7 +176,8 @@ public record Binding(
                 states,
                 purged,
                 asked,
-                failures);
+                failures,
+                awaits);
     }
 
     /** @param done as in {@link #restarts}; an app that was asked for again meanwhile stays */
@@ -190,7 +197,8 @@ public record Binding(
                 states,
                 purged,
                 left,
-                failedOn);
+                failedOn,
+                awaits);
     }
 
     /**
@@ -218,7 +226,7 @@ public record Binding(
     }
 
     /** Raises the generation, and carries out the order. */
-    Binding claimedBy(Owner heir, long floor, String newWrite, String why, StoreTime now) {
+    Binding claimedBy(Owner heir, Roster roster, String newWrite, String why, StoreTime now) {
         Order due = order == null ? new Order(0, 0, new TreeMap<>()) : order;
         var kept = new TreeMap<>(states);
         kept.keySet().removeAll(due.purge().keySet());
@@ -230,7 +238,12 @@ public record Binding(
         gone.putAll(due.purge());
         var failures = new TreeMap<>(failedOn);
         failures.keySet().removeAll(due.purge().keySet());
-        long next = Math.max(generation, Math.max(floor, due.floor())) + 1;
+        long next = Math.max(generation, Math.max(roster.floor(), due.floor())) + 1;
+        // An owner that was still waiting never served, so one name is enough.
+        Owner unconfirmed = Stream.of(awaits, heir.equals(owner) ? null : owner)
+                .filter(earlier -> earlier != null && !roster.knowsStopped(earlier))
+                .findFirst()
+                .orElse(null);
         return new Binding(
                 slot,
                 next,
@@ -244,7 +257,8 @@ public record Binding(
                 kept,
                 gone,
                 new TreeMap<>(),
-                failures);
+                failures,
+                unconfirmed);
     }
 
     Binding released(String newWrite, String why, StoreTime now, SortedMap<String, List<String>> failures) {
@@ -261,7 +275,8 @@ public record Binding(
                 states,
                 purged,
                 restarts,
-                failures);
+                failures,
+                awaits);
     }
 
     Binding committing(Map<String, byte[]> commits, String newWrite) {
@@ -280,6 +295,7 @@ public record Binding(
                 next,
                 purged,
                 restarts,
-                failedOn);
+                failedOn,
+                awaits);
     }
 }

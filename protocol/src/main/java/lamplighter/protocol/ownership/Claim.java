@@ -157,8 +157,7 @@ final class Claim {
     }
 
     private void write(Binding current, ETag tag, StoreTime now, long epoch, Job job) {
-        Binding next = current.claimedBy(
-                ownership.self(), ownership.roster().floor(), context.uniqueId(), cause(current), now);
+        Binding next = current.claimedBy(ownership.self(), ownership.roster(), context.uniqueId(), cause(current), now);
         claimed = next.generation();
         ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
             switch (outcome) {

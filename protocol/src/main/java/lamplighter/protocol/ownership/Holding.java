@@ -17,6 +17,7 @@ import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.operator.hosts.Commit;
+import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class Holding implements Tenure {
 
     private volatile Binding binding;
     private volatile Phase phase = Phase.OPEN;
+    private volatile boolean mayWake;
     private ETag tag;
     private long readUnderEpoch;
     private String reason = "";
@@ -72,6 +74,7 @@ public final class Holding implements Tenure {
         this.binding = binding;
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
+        mayWake = binding.awaits() == null;
         commits = new CommitQueue(context);
         space = new SlotSpace(binding);
         handover = new Handover(ownership, this, this::retire);
@@ -95,6 +98,19 @@ public final class Holding implements Tenure {
     @Override
     public boolean isOpen() {
         return phase == Phase.OPEN;
+    }
+
+    /** False while an earlier owner may still be serving the slot, cut off with its witnesses. */
+    public boolean mayWake() {
+        return mayWake;
+    }
+
+    /** Returns whether the wait for an earlier owner has just ended. */
+    boolean endsWait() {
+        Owner awaited = binding.awaits();
+        boolean ends = !mayWake && (awaited == null || ownership.roster().knowsStopped(awaited));
+        mayWake |= ends;
+        return ends;
     }
 
     /** Whether the binding is still surely this box's, so that replies may leave. */
@@ -141,6 +157,8 @@ public final class Holding implements Tenure {
         ownership.agentsThread().execute(() -> {
             if (!isOwned()) {
                 outcome.accept(Commit.FENCED);
+            } else if (ownership.isRidingOut()) {
+                outcome.accept(Commit.UNKNOWN);
             } else if (!space.reserve(app, state)) {
                 outcome.accept(Commit.FULL);
             } else {

@@ -25,6 +25,8 @@ public final class Holdings {
     public interface Host {
         boolean leaseRunning();
 
+        boolean isRidingOut();
+
         /** The slot was claimed, closed or given up. */
         void changed(int slot);
     }
@@ -97,7 +99,10 @@ public final class Holdings {
     }
 
     public Beat.Load load() {
-        long digest = held.keySet().stream().mapToLong(Beat.Load::digestOf).sum();
+        long digest = held.values().stream()
+                .filter(Holding::mayWake)
+                .mapToLong(holding -> Beat.Load.digestOf(holding.slot()))
+                .sum();
         return new Beat.Load(
                 held.size(),
                 digest,
@@ -163,6 +168,9 @@ public final class Holdings {
     }
 
     private void review(Holding holding) {
+        if (holding.endsWait()) {
+            host.changed(holding.slot());
+        }
         if (!ownership.shouldHold(holding.slot())) {
             holding.handOver(() -> ownership.shouldHold(holding.slot()) ? null : whyLeaving());
         }
@@ -251,6 +259,11 @@ public final class Holdings {
         @Override
         public boolean leaseRunning() {
             return host.leaseRunning();
+        }
+
+        @Override
+        public boolean isRidingOut() {
+            return host.isRidingOut();
         }
 
         @Override

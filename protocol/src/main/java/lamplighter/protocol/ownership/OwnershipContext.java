@@ -32,6 +32,9 @@ interface OwnershipContext {
 
     boolean leaseRunning();
 
+    /** Whether the box serves on its witnesses alone, with no bucket to save commits in. */
+    boolean isRidingOut();
+
     /** Whether this box is the slot's heir, and is taking slots. */
     boolean shouldHold(int slot);
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param members in order of their numbers
  * @param heirs for each open slot, the number of its heir; one that is no member's means none
  * @param touched for each slot that an operator has amended, the last epoch to say so
- * @param departures the most recent, oldest first
+ * @param departures the most recent and all that are unconfirmed, oldest first
  * @param blanks null once one of those slots has had a second heir, or been amended
  */
 public record Roster(
@@ -158,9 +158,20 @@ public record Roster(
     /** False only if this roster remembers every departure since that epoch, and the incarnation's is not one. */
     public boolean mayHaveLeftSince(long since, String incarnation) {
         boolean forgotten = since <= floor
-                || (departures.size() == DEPARTURES_KEPT
-                        && departures.getFirst().epoch() > since);
+                || (departures.size() >= DEPARTURES_KEPT
+                        && departures.get(departures.size() - DEPARTURES_KEPT).epoch() > since);
         return forgotten || departure(incarnation) != null;
+    }
+
+    /** The boxes that have left, and may still be riding out an outage with their witnesses. */
+    public List<Departure> unconfirmed() {
+        return departures.stream().filter(gone -> gone.mayRideOn() != null).toList();
+    }
+
+    /** False also if this roster is too old to know. */
+    public boolean knowsStopped(Owner owner) {
+        Departure departure = departure(owner.incarnation());
+        return hasLeft(owner) && (departure == null || departure.mayRideOn() == null);
     }
 
     public @Nullable Departure departure(String incarnation) {

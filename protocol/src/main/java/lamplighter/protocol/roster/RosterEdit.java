@@ -2,10 +2,13 @@ package lamplighter.protocol.roster;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.cluster.Settings;
 import org.jspecify.annotations.Nullable;
 
@@ -77,9 +80,14 @@ final class RosterEdit {
     Roster finish() {
         List<Departure> departures = start.departures();
         if (!departed.isEmpty()) {
-            departed.addAll(0, departures);
-            departures = List.copyOf(
-                    departed.subList(Math.max(0, departed.size() - Roster.DEPARTURES_KEPT), departed.size()));
+            var latest = new LinkedHashMap<String, Departure>();
+            Stream.concat(departures.stream(), departed.stream()).forEach(gone -> latest.put(gone.incarnation(), gone));
+            List<Departure> all = List.copyOf(latest.values());
+            departures = IntStream.range(0, all.size())
+                    .filter(i -> i >= all.size() - Roster.DEPARTURES_KEPT
+                            || all.get(i).mayRideOn() != null)
+                    .mapToObj(all::get)
+                    .toList();
         }
         return new Roster(
                 epoch,

@@ -2,6 +2,7 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -15,7 +16,6 @@ import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
-import lamplighter.protocol.witness.Witness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,9 @@ final class BoxSession {
         /** @param first whether it is the first word on a link, and so lists all that the box holds */
         void heard(BoxSession session, ToEdge.Word word, boolean first);
 
-        void withdrew(ToBox.Withdrawal withdrawal);
+        Optional<ToBox.Vouch> vouch(Member member, ToEdge.VouchRequest request);
+
+        Optional<ToBox.Withdrawal> revoke(ToEdge.Revocation revocation);
 
         /** The box has fallen silent. */
         void suspected(BoxSession session);
@@ -63,7 +65,6 @@ final class BoxSession {
     private final Links links;
     private final ToBox.Hello hello;
     private final Listener listener;
-    private final Witness witness;
 
     private volatile LocalTick leaseUntil = LocalTick.LONG_AGO;
     private volatile LocalTick lastLeaseEnd = LocalTick.LONG_AGO;
@@ -89,7 +90,6 @@ final class BoxSession {
         this.links = links;
         this.hello = hello;
         this.listener = listener;
-        witness = new Witness(context, member, listener::withdrew);
         epoch = member.admitted();
     }
 
@@ -273,7 +273,9 @@ final class BoxSession {
             switch (message) {
                 case ToEdge.Word word -> heard(word);
                 case ToEdge.Ping _ -> hint();
-                case ToEdge.Challenge challenge -> witness.answer(challenge).ifPresent(link::send);
+                case ToEdge.VouchRequest request ->
+                    listener.vouch(member, request).ifPresent(link::send);
+                case ToEdge.Revocation revocation -> listener.revoke(revocation).ifPresent(link::send);
             }
         }
 

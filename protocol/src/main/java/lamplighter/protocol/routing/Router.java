@@ -3,6 +3,7 @@ package lamplighter.protocol.routing;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import lamplighter.protocol.Context;
@@ -21,6 +22,7 @@ import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.witness.Witness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,7 @@ public final class Router implements Routing {
     private final Routes routes;
     private final BoxSessions sessions;
     private final Demand demand;
+    private final Witness witness;
     private final Staleness staleness;
     private final ReachReporter reach;
     private final Waiters waiters;
@@ -98,6 +101,7 @@ public final class Router implements Routing {
                 member -> new BoxSession(
                         context, member, links, new ToBox.Hello(member.incarnation(), run, profile.pool()), events),
                 this::left);
+        witness = new Witness(context, sessions::tellWardens);
         demand = new Demand(context, routes, sessions);
         reach = new ReachReporter(context, profile.name(), sessions);
     }
@@ -365,6 +369,7 @@ public final class Router implements Routing {
     }
 
     private void left(BoxSession session) {
+        witness.left(session.member);
         if (routes.memberLeft(session, context.now())) {
             context.report(
                     Event.BOX_ABANDONED,
@@ -410,8 +415,14 @@ public final class Router implements Routing {
         }
 
         @Override
-        public void withdrew(ToBox.Withdrawal withdrawal) {
-            sessions.tellWardens(withdrawal);
+        public Optional<ToBox.Vouch> vouch(Member member, ToEdge.VouchRequest request) {
+            // A box that cannot see the halt must not ride through the recovery.
+            return follower.damage() == null ? witness.answer(member, request) : Optional.empty();
+        }
+
+        @Override
+        public Optional<ToBox.Withdrawal> revoke(ToEdge.Revocation revocation) {
+            return witness.revoke(revocation);
         }
 
         @Override

@@ -19,6 +19,7 @@ import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.witness.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the roster: joins, deaths and the heirs that follow from them, in batches, and the progress mark. */
@@ -43,14 +44,20 @@ final class RosterWriter {
     private LocalTick epochSince;
     private LocalTick placedAt = LocalTick.LONG_AGO;
 
-    RosterWriter(Scope scope, RosterFollower follower, BeatTable table, BeatScanner scanner, Runnable review) {
+    RosterWriter(
+            Scope scope,
+            RosterFollower follower,
+            BeatTable table,
+            BeatScanner scanner,
+            Withdrawals withdrawals,
+            Runnable review) {
         this.context = scope.context();
         this.scope = scope;
         this.follower = follower;
         this.table = table;
         this.scanner = scanner;
         this.review = review;
-        membershipDiff = new MembershipDiff(context, follower, table, scanner);
+        membershipDiff = new MembershipDiff(context, follower, table, scanner, withdrawals);
         known = follower.roster();
         assigner = new SlotAssigner(context, table, scanner, known);
         compactor = new RosterCompactor(context);

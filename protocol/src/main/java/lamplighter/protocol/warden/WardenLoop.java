@@ -54,7 +54,7 @@ final class WardenLoop {
         review = new Debouncer(context, GATHER, this::review);
         scanner = new BeatScanner(context, follower, table, () -> rank, this::reviewSoon);
         sealer = new Sealer(context, follower, table, scanner, withdrawals);
-        writer = new RosterWriter(scope, follower, table, scanner, this::reviewSoon);
+        writer = new RosterWriter(scope, follower, table, scanner, withdrawals, this::reviewSoon);
         context.scheduler().execute(this::list);
     }
 
@@ -65,6 +65,12 @@ final class WardenLoop {
 
     void end() {
         scope.close();
+    }
+
+    /** @param early whether it is a first warning, at which the listing may not show the box's last beat yet */
+    void reported(String box, boolean early) {
+        sealer.readAhead(box, early);
+        reviewSoon();
     }
 
     void reviewSoon() {

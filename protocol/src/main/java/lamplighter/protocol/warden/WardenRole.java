@@ -1,11 +1,13 @@
 package lamplighter.protocol.warden;
 
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.detection.BeatTable;
 import lamplighter.protocol.detection.Takeover;
 import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.witness.Withdrawals;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,17 @@ public final class WardenRole {
     private @Nullable WardenLoop loop;
 
     /** @param incarnation gives the agent's current one, or the empty string */
-    public WardenRole(Context context, RosterFollower follower, String box, Supplier<String> incarnation) {
+    public WardenRole(
+            Context context,
+            RosterFollower follower,
+            String box,
+            Supplier<String> incarnation,
+            BiConsumer<String, ToEdge> sendToEdge) {
         this.context = context;
         this.follower = follower;
         table = new BeatTable(context, follower);
         takeover = new Takeover(context, follower, table, box, incarnation);
-        withdrawals = new Withdrawals(context);
+        withdrawals = new Withdrawals(context, sendToEdge);
     }
 
     public Takeover takeover() {
@@ -59,8 +66,18 @@ public final class WardenRole {
     public void withdrawn(String edge, ToBox.Withdrawal withdrawal) {
         if (loop != null) {
             withdrawals.add(edge, withdrawal);
-            loop.reviewSoon();
+            loop.reported(withdrawal.box(), false);
         }
+    }
+
+    public void reportedSilent(String box) {
+        if (loop != null) {
+            loop.reported(box, true);
+        }
+    }
+
+    public Withdrawals withdrawals() {
+        return withdrawals;
     }
 
     private void work(String why) {

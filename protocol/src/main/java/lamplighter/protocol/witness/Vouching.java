@@ -1,25 +1,33 @@
 package lamplighter.protocol.witness;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
-import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A box's side of a witnessed lease. It opens a term with one edge, challenges that edge several times a second, and
- * counts each vouch from when it sent the challenge. Its beats name the term only while vouches keep coming. So a lost
- * witness costs one beat, and a bucket outage costs nothing.
+ * A box's side of a witnessed lease: it asks its witnesses for vouches, and says until when they let it serve.
+ *
+ * <pre>
+ * candidate --all its witnesses vouch--> chosen --a beat names it--> binding --a beat without it lands--> (closed)
+ * </pre>
+ *
+ * A term is vouched for before any beat names it, so a change of witnesses costs one beat and no pause. It binds from
+ * when that beat is sent, because the beat may land unseen (rule 7).
  */
 public final class Vouching {
     /** What vouching needs from its incarnation. */
@@ -27,147 +35,230 @@ public final class Vouching {
         /** The edges with an open link, by their greeting. */
         List<ToBox.Hello> edges();
 
-        void send(String edge, ToEdge.Challenge challenge);
-
-        /** The terms that beats have named, and that still bind. */
-        Set<Beat.Witnessed> binding();
+        void send(String edge, ToEdge message);
 
         /** The latest deadline that the box has given out. No beat may name a term that ends sooner. */
         LocalTick promised();
 
-        /** {@link #vouchedUntil} or {@link #horizon} has moved. */
+        /** {@link #allowsUntil} or {@link #ridesUntil} may have moved. */
         void vouched();
 
-        /** {@link #named} has changed, and a beat should say so at once. */
-        void renamed();
+        /** It has heard from too few of its witnesses. */
+        void quorumLost();
+
+        /** The term that the last beat named is about to fail, or there was none: a beat should go at once. */
+        void beatSoon();
     }
 
-    private static final Duration PERIOD = Duration.ofMillis(400);
-    private static final int CHALLENGES_KEPT = 8;
+    private record Request(LocalTick due, LocalTick sent) {}
 
-    private static final class Term {
-        final Beat.Witnessed id;
-        final TreeMap<Long, LocalTick> challenges = new TreeMap<>();
-        final LocalTick opened;
-        LocalTick answered = LocalTick.LONG_AGO;
-
-        Term(Beat.Witnessed id, LocalTick opened) {
-            this.id = id;
-            this.opened = opened;
-        }
-    }
+    private static final Duration LONGEST_PERIOD = Duration.ofMillis(400);
+    private static final int REQUESTS_KEPT = 16;
 
     private final Context context;
-    private final String pool;
     private final Host host;
-    private final Map<Long, Term> terms = new TreeMap<>();
-    private @Nullable Term current;
-    private String lastLost = "";
+    private final ShortLease shortLease;
+    private final WitnessChooser chooser;
+    private final TreeMap<Long, Request> requests = new TreeMap<>();
+    private Settings settings = Settings.DEFAULT;
     private long counter;
-    private boolean wanted;
     private boolean ticking;
-    private LocalTick challenged = LocalTick.LONG_AGO;
+    private LocalTick ticked = LocalTick.LONG_AGO;
 
-    public Vouching(Context context, String pool, Host host) {
+    private @Nullable OpenTerm candidate;
+    private @Nullable OpenTerm chosen;
+    private @Nullable OpenTerm acknowledged;
+    private long acknowledgedBeat;
+    /** Every copy of an unsettled beat names the same term, so that a hiccup in an outage cannot end a ride-out. */
+    private @Nullable OpenTerm unsettled;
+
+    private boolean beating;
+    /** The terms of every beat since the last that the lease ran on. Empty if one of them does not ride out. */
+    private final Set<OpenTerm> ridden = new LinkedHashSet<>();
+
+    public Vouching(Context context, ShortLease shortLease, Host host) {
         this.context = context;
-        this.pool = pool;
+        this.shortLease = shortLease;
         this.host = host;
+        chooser = new WitnessChooser(context);
     }
 
-    public void want(boolean on) {
-        wanted = on;
-        if (on && !ticking) {
-            tick();
+    public void follow(Settings next) {
+        settings = next;
+        if (next.witness() && !ticking) {
+            tick(context.now());
         }
     }
 
-    /** The term for the next beat to name. */
-    public Beat.@Nullable Witnessed named() {
-        Beat.Witnessed term = answering();
-        return term == null || vouchedUntil(term).isBefore(host.promised()) ? null : term;
-    }
-
-    /** How far ahead the box may promise to serve and still name a witness soon; null if it wants none. */
-    public @Nullable LocalTick horizon() {
-        Beat.Witnessed term = answering();
-        if (!wanted) {
-            return null;
+    /** The term for a beat that is about to be sent. */
+    public @Nullable WitnessTerm beatSent() {
+        if (!beating) {
+            beating = true;
+            unsettled = chosen == null || chosen.quorumUntil().isBefore(host.promised()) ? stillGood() : chosen;
+            if (!ridesOut(unsettled)) {
+                ridden.clear();
+            } else if (!ridden.isEmpty()) {
+                present(unsettled).forEach(ridden::add);
+            }
         }
-        return term == null ? challenged.plus(Timings.surely(Witness.SHORT_LEASE)) : vouchedUntil(term);
+        return unsettled == null ? null : unsettled.id;
     }
 
-    private Beat.@Nullable Witnessed answering() {
-        return current == null || context.elapsed(current.answered, Withdrawals.NOTICED_WITHIN) ? null : current.id;
+    public void beatLanded(long sequence) {
+        acknowledged = unsettled;
+        acknowledgedBeat = sequence;
+        unsettled = null;
+        beating = false;
+        beatIfUrgent();
     }
 
-    public LocalTick vouchedUntil(Beat.Witnessed id) {
-        Term term = terms.get(id.term());
-        return term == null
-                ? LocalTick.LONG_AGO
-                : term.answered.plus(Timings.surely(Duration.ofMillis(id.leaseMillis())));
+    /**
+     * The lease runs on the acknowledged beat, so the box was a member when it landed. Until that is known, an older
+     * term must still be obeyed: the box may have been sealed under it, and its beat collected and then made again.
+     */
+    public void leaseRuns() {
+        ridden.clear();
+        if (ridesOut(acknowledged) && (!beating || ridesOut(unsettled))) {
+            present(acknowledged, unsettled).forEach(ridden::add);
+        }
+    }
+
+    /** Cuts short what the beats allow, to what their terms' quorums have vouched for. */
+    public LocalTick allowsUntil(LocalTick beatsAllow) {
+        return present(acknowledged, unsettled)
+                .map(OpenTerm::quorumUntil)
+                .reduce(withinHorizon(beatsAllow), LocalTick::orEarlier);
+    }
+
+    /** Until when the box may serve whatever the age of its beat. */
+    public LocalTick ridesUntil() {
+        return withinHorizon(ridden.stream()
+                .map(OpenTerm::allUntil)
+                .reduce(LocalTick::orEarlier)
+                .orElse(LocalTick.LONG_AGO));
     }
 
     public void received(String edge, ToBox.Vouch vouch) {
-        Term term = terms.get(vouch.term());
-        LocalTick asked = term == null || !term.id.edge().equals(edge) ? null : term.challenges.get(vouch.serial());
-        if (term != null && asked != null) {
-            boolean unnamed = named() == null;
-            term.answered = term.answered.orLater(asked);
-            host.vouched();
-            if (unnamed && named() != null) {
-                host.renamed();
+        Request request = requests.get(vouch.serial());
+        if (request == null) {
+            return;
+        }
+        for (OpenTerm term : open()) {
+            if (term.id.number() == vouch.term()) {
+                LocalTick before = term.quorumUntil();
+                term.vouched(edge, request.sent());
+                if (term.equals(chosen) && before.isBefore(term.quorumUntil())) {
+                    shortLease.observe(context.now().since(request.due()), context.now());
+                }
             }
         }
-    }
-
-    private void tick() {
-        if (current != null
-                && (!wanted || context.elapsed(current.answered.orLater(current.opened), Withdrawals.NOTICED_WITHIN))) {
-            lastLost = current.id.edge();
-            if (host.binding().contains(current.id)) {
-                context.report(
-                        Event.WITNESS_DROPPED,
-                        wanted ? "its witness %s stopped vouching".formatted(lastLost) : "witnessed leases are off");
-                host.renamed();
-            }
-            current = null;
+        if (candidate != null && context.now().isBefore(candidate.allUntil())) {
+            chosen = candidate;
+            candidate = null;
         }
-        if (current == null && wanted) {
-            open();
-        }
-        Set<Beat.Witnessed> binding = host.binding();
-        terms.values().removeIf(term -> !term.equals(current) && !binding.contains(term.id));
-        for (Term term : terms.values()) {
-            term.challenges.put(++counter, context.now());
-            if (term.challenges.size() > CHALLENGES_KEPT) {
-                term.challenges.pollFirstEntry();
-            }
-            host.send(term.id.edge(), new ToEdge.Challenge(term.id.term(), counter));
-        }
-        challenged = context.now();
         host.vouched();
-        ticking = wanted || !terms.isEmpty();
-        if (ticking) {
-            context.after(PERIOD, this::tick);
+        beatIfUrgent();
+    }
+
+    /**
+     * A box never goes back on a deadline, so it must promise no further ahead than the next term's vouches reach, or it
+     * could never name that term.
+     */
+    private LocalTick withinHorizon(LocalTick until) {
+        if (!settings.witness()) {
+            return until;
+        }
+        return until.orEarlier(
+                chosen == null
+                        ? ticked.plus(Timings.surely(Spans.max(wantedLease(), Settings.USUAL_WITNESS_LEASE)))
+                        : chosen.quorumUntil());
+    }
+
+    private @Nullable OpenTerm stillGood() {
+        return settings.witness() && acknowledged != null && acknowledged.hasQuorum() ? acknowledged : null;
+    }
+
+    /** While the acknowledged term holds, its successor waits for the next beat: a lost edge then costs no request. */
+    private void beatIfUrgent() {
+        boolean canName = chosen != null && !chosen.quorumUntil().isBefore(host.promised());
+        boolean tooShort = canName
+                && chosen != null
+                && acknowledged != null
+                && acknowledged.id.leaseMillis() < chosen.id.leaseMillis();
+        if (!beating && (tooShort || (stillGood() == null && (acknowledged != null || canName)))) {
+            host.beatSoon();
         }
     }
 
-    /** Prefers an edge that did not just fail us, and then one that does not share our pool's fate. */
-    private void open() {
-        List<ToBox.Hello> edges = host.edges();
-        Stream.<Predicate<ToBox.Hello>>of(
-                        edge -> !edge.edge().equals(lastLost) && !edge.pool().equals(pool),
-                        edge -> !edge.edge().equals(lastLost),
-                        _ -> true)
-                .map(rule -> edges.stream().filter(rule).toList())
-                .filter(choices -> !choices.isEmpty())
-                .findFirst()
-                .ifPresent(choices -> {
-                    String edge = choices.get(context.random().nextInt(choices.size()))
-                            .edge();
-                    current = new Term(
-                            new Beat.Witnessed(edge, ++counter, Witness.SHORT_LEASE.toMillis()), context.now());
-                    terms.put(current.id.term(), current);
-                });
+    private void tick(LocalTick due) {
+        ticked = context.now();
+        review();
+        List<OpenTerm> open = open();
+        Duration period = open.stream()
+                .map(term -> term.id.lease().dividedBy(ShortLease.REQUESTS_PER_LEASE))
+                .reduce(LONGEST_PERIOD, Spans::min);
+        requests.put(++counter, new Request(due, ticked));
+        if (requests.size() > REQUESTS_KEPT) {
+            requests.pollFirstEntry();
+        }
+        for (OpenTerm term : open) {
+            term.asked(period);
+            var request = new ToEdge.VouchRequest(term.id.number(), counter, term.id.leaseMillis(), acknowledgedBeat);
+            term.id.edges().forEach(edge -> host.send(edge, request));
+        }
+        host.vouched();
+        beatIfUrgent();
+        ticking = settings.witness() || !open.isEmpty();
+        if (ticking) {
+            LocalTick next = ticked.plus(period);
+            context.at(next, () -> tick(next));
+        }
+    }
+
+    /** Gives up terms that fail, and opens a candidate if a better term is to be had. */
+    private void review() {
+        present(candidate, chosen).forEach(term -> term.lost().forEach(chooser::avoid));
+        if (candidate != null && (!settings.witness() || !candidate.lost().isEmpty())) {
+            candidate = null;
+        }
+        if (chosen != null && (!settings.witness() || !chosen.hasQuorum())) {
+            context.report(
+                    Event.WITNESS_DROPPED,
+                    settings.witness()
+                            ? "its witnesses stopped vouching: " + String.join(", ", chosen.lost())
+                            : "witnessed leases are off");
+            chosen = null;
+            host.quorumLost();
+        }
+        if (candidate != null || !settings.witness()) {
+            return;
+        }
+        List<String> kept = new ArrayList<>(chosen == null ? List.of() : chosen.id.edges());
+        kept.removeAll(chosen == null ? List.of() : chosen.lost());
+        List<String> edges = chooser.choose(host.edges(), kept);
+        long lease = wantedLease().toMillis();
+        if (!edges.isEmpty()
+                && (chosen == null
+                        || !chosen.id.equals(new WitnessTerm(chosen.id.number(), edges, lease, settings.rideOut())))) {
+            candidate = new OpenTerm(new WitnessTerm(++counter, edges, lease, settings.rideOut()));
+        }
+    }
+
+    private Duration wantedLease() {
+        return shortLease.atLeast(settings.witnessLease());
+    }
+
+    private List<OpenTerm> open() {
+        return Stream.concat(present(acknowledged, unsettled, chosen, candidate), ridden.stream())
+                .distinct()
+                .toList();
+    }
+
+    private static boolean ridesOut(@Nullable OpenTerm term) {
+        return term != null && term.id.ridesOut();
+    }
+
+    private static Stream<OpenTerm> present(@Nullable OpenTerm... terms) {
+        return Stream.of(terms).filter(Objects::nonNull);
     }
 }

@@ -1,13 +1,19 @@
 package lamplighter.simulator.campaign;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.roster.Departure;
 import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.Checker;
 import lamplighter.simulator.check.Recovers;
@@ -86,7 +92,10 @@ public final class Trial {
         new FaultSchedule(fleet, history, STORM).brew(someKindsOfFault(), random.between(4, 24));
         fleet.runFor(STORM);
         heal();
-        fleet.runFor(CALM);
+        fleet.runFor(CALM.dividedBy(2));
+        confirmTheDead();
+        fleet.runFor(CALM.dividedBy(2));
+        confirmTheDead();
         traffic.stop();
         new Recovers(fleet, history).within(LAST_CHECK);
     }
@@ -105,9 +114,28 @@ public final class Trial {
         });
     }
 
+    /** The operator's word is true: each agent that it names has ended. */
+    private void confirmTheDead() {
+        List<String> dead = history.roster().unconfirmed().stream()
+                .collect(Collectors.groupingBy(Departure::box, TreeMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .filter(box -> box.getValue().stream()
+                        .map(gone -> requireNonNull(history.life(gone.incarnation())))
+                        .noneMatch(life -> life.agent().process().isAlive()
+                                && life.incarnation().equals(life.agent().apps().incarnation())))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!dead.isEmpty()) {
+            fleet.operator().confirmDown(dead);
+        }
+    }
+
     private List<Fault> someKindsOfFault() {
         var kinds = new ArrayList<>(Fault.ALL);
-        if (random.chance(0.7)) { // Between damage and recovery little is promised, so most runs do without.
+        // Between damage and recovery little is promised, so most runs do without. A fleet that rides out outages is
+        // recovered only on the operator's word that no site is cut off, which random faults would make untrue.
+        if (random.chance(0.7) || fleet.spec().settings().rideOut()) {
             kinds.removeIf(kind -> kind instanceof Damage || kind == OperatorAct.NEEDLESS_RECOVER);
         }
         return random.someOf(kinds, random.oneOf(List.of(2, 4, 8, 16, kinds.size())));
@@ -121,7 +149,13 @@ public final class Trial {
                 .withWitness(random.chance(0.3));
         int hostnames =
                 random.chance(0.02) ? random.between(500, 530) : random.between(4, 4 * boxes); // Pages start at 512.
-        return FleetSpec.of(boxes, random.between(0, 3), hostnames, slots, withEdgeSettings(settings), someOddities());
+        return FleetSpec.of(
+                boxes,
+                random.between(0, settings.witness() ? 5 : 3),
+                hostnames,
+                slots,
+                withEdgeSettings(settings),
+                someOddities());
     }
 
     private FleetSpec referenceFleet() {
@@ -136,7 +170,10 @@ public final class Trial {
     }
 
     private Settings withEdgeSettings(Settings settings) {
-        return settings.withOrphanWaitMillis(random.chance(0.4) ? 15_000 : 0).withRetryReads(random.chance(0.4));
+        return settings.withWitnessLeaseMillis(random.oneOf(List.of(0L, 500L, 1000L, 1000L, 2000L)))
+                .withRideOut(settings.witness() && random.chance(0.5))
+                .withOrphanWaitMillis(random.chance(0.4) ? 15_000 : 0)
+                .withRetryReads(random.chance(0.4));
     }
 
     private Set<StoreQuirk> someOddities() {

@@ -4,6 +4,7 @@ import static lamplighter.simulator.kernel.World.seconds;
 
 import java.util.HashSet;
 import java.util.Set;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.fleet.SimulatedFleet;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * that is truly older than the lease it stated; a seal is final; and only a sealed beat gives way to a new incarnation.
  */
 final class BeatingBoxLives extends Checker {
-    private final Set<ToBox.Withdrawal> withdrawals = new HashSet<>();
+    private record Withdrawn(String edge, String incarnation, long term) {}
+
+    private final Set<Withdrawn> withdrawals = new HashSet<>();
 
     BeatingBoxLives(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
@@ -41,15 +44,19 @@ final class BeatingBoxLives extends Checker {
     }
 
     @Override
-    public void withdrew(ToBox.Withdrawal withdrawal) {
-        withdrawals.add(withdrawal);
+    public void withdrew(String edge, ToBox.Withdrawal withdrawal) {
+        withdrawals.add(new Withdrawn(edge, withdrawal.incarnation(), withdrawal.term()));
     }
 
     private void checkAge(Uplink writer, IncarnationHistory life) {
         Beat last = life.lastBeat();
-        boolean withdrawn = last.witness() != null
-                && withdrawals.contains(new ToBox.Withdrawal(
-                        last.profile().box(), last.incarnation(), last.witness().term()));
+        WitnessTerm term = last.witnesses();
+        boolean withdrawn = term != null
+                && term.edges().stream()
+                                .filter(edge ->
+                                        withdrawals.contains(new Withdrawn(edge, last.incarnation(), term.number())))
+                                .count()
+                        >= Math.min(2, term.edges().size());
         long lease = withdrawn ? life.shortestLease() : last.lease().toNanos();
         long age = now() - life.lastBeatAt();
         if (writer != life.agent().machine().uplink() && age < lease * (1 - MachineClock.MAX_DRIFT)) {

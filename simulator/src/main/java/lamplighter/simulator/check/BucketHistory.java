@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterHead;
@@ -166,12 +167,15 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
 
     private void beatWritten(Uplink writer, String key, @Nullable Beat after) {
         Beat before = after == null ? beats.remove(key) : beats.put(key, after);
+        IncarnationHistory life = after == null ? null : lives.get(after.incarnation());
+        if (after != null && life != null && after.isSealed() && !life.isSealed()) {
+            life.setUnconfirmed(after.witnesses() != null);
+        }
         readers.forEach(reader -> reader.beatWritten(writer, before, after));
         if (after == null) {
             return;
         }
         long now = fleet.world().now();
-        IncarnationHistory life = lives.get(after.incarnation());
         if (life == null && after.verdict() == null) {
             firstBeats.putIfAbsent(fleet.agentWithKey(after.profile().key()), now);
             lives.put(
@@ -192,6 +196,12 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
             Roster after = fresh ? Roster.EMPTY : roster;
             for (RosterHead.Step step : steps.subList(steps.size() - news, steps.size())) {
                 after = after.next(step.change());
+            }
+            for (Departure gone : after.departures()) {
+                IncarnationHistory life = lives.get(gone.incarnation());
+                if (life != null && gone.mayRideOn() == null) {
+                    life.setUnconfirmed(false);
+                }
             }
             for (History reader : readers) {
                 reader.rosterWritten(roster, after);

@@ -1,5 +1,6 @@
 package lamplighter.simulator.check;
 
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.kernel.Timeline;
@@ -13,6 +14,7 @@ public final class IncarnationHistory {
     private long statedUntil;
     private long lostAt = Long.MIN_VALUE;
     private boolean sealed;
+    private boolean unconfirmed;
     private boolean sealedByOthers;
 
     IncarnationHistory(Agent agent, Beat first, long now) {
@@ -55,7 +57,7 @@ public final class IncarnationHistory {
 
     /** The least time for which its last beat must stand before a seal. */
     long shortestLease() {
-        Beat.Witnessed witness = lastBeat.witness();
+        WitnessTerm witness = lastBeat.witnesses();
         long millis = Math.min(lastBeat.leaseMillis(), witness == null ? Long.MAX_VALUE : witness.leaseMillis());
         return millis * Timeline.MILLISECOND;
     }
@@ -87,6 +89,16 @@ public final class IncarnationHistory {
         lastBeat = beat;
         lastBeatAt = now;
         statedUntil = Math.max(statedUntil, now + shortestLease());
+    }
+
+    /** Sealed with its last beat riding out, and not yet said to have stopped. It may serve, and its heirs must not. */
+    public boolean isUnconfirmed() {
+        return unconfirmed;
+    }
+
+    void setUnconfirmed(boolean value) {
+        WitnessTerm term = lastBeat.witnesses();
+        unconfirmed = value && term != null && term.ridesOut();
     }
 
     void seal(boolean byOthers) {

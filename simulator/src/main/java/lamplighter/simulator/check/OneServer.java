@@ -1,5 +1,6 @@
 package lamplighter.simulator.check;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -10,10 +11,12 @@ import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
 
 /**
  * No two boxes serve an app at once. A box admits a request only for a slot that the bucket binds to it at that
- * instant; and from the write that ends a tenure, its gate stays shut and none of its apps executes.
+ * instant; and from the write that ends a tenure, its gate stays shut and none of its apps executes. A box that was
+ * sealed unconfirmed may go on, and then no other box may serve a slot that it lost.
  */
 final class OneServer extends Checker {
     /** The last tenure that an agent lost in each slot. Arrays, since a lone survivor's every step looks at every slot. */
@@ -33,6 +36,8 @@ final class OneServer extends Checker {
 
     private final Map<Agent, Losses> losses = new HashMap<>();
 
+    private final Map<Integer, List<IncarnationHistory>> lostUnconfirmed = new HashMap<>();
+
     OneServer(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
     }
@@ -42,6 +47,11 @@ final class OneServer extends Checker {
         IncarnationHistory life = history.ownerIn(before);
         if (life != null && (after.owner() == null || after.generation() != before.generation())) {
             losses.computeIfAbsent(life.agent(), _ -> new Losses()).add(before, life);
+            if (life.isUnconfirmed() && after.owner() != null) {
+                lostUnconfirmed
+                        .computeIfAbsent(before.slot(), _ -> new ArrayList<>())
+                        .add(life);
+            }
             check(life.agent());
         }
     }
@@ -67,9 +77,20 @@ final class OneServer extends Checker {
         IncarnationHistory life = history.life(agent.apps().incarnation());
         boolean bound =
                 binding != null && history.ownerIn(binding) == life && binding.generation() == route.generation();
-        if (!bound && !isExcused(agent)) {
+        if (bound && !history.isDamaged()) {
+            forbidBesideUnconfirmed(life, route.slot());
+        } else if (!bound && !isExcused(agent) && (life == null || !life.isUnconfirmed())) {
             throw broken("%s admitted a request for slot %d at generation %d, but the bucket has %s"
                     .formatted(life, route.slot(), route.generation(), binding));
+        }
+    }
+
+    private void forbidBesideUnconfirmed(@Nullable IncarnationHistory heir, int slot) {
+        for (IncarnationHistory earlier : lostUnconfirmed.getOrDefault(slot, List.of())) {
+            if (earlier.isUnconfirmed()) {
+                throw broken("%s admitted a request for slot %d, which %s may still be serving"
+                        .formatted(heir, slot, earlier));
+            }
         }
     }
 
@@ -78,6 +99,7 @@ final class OneServer extends Checker {
             int slot = tenure.slot();
             if (slot < past.lives.length
                     && tenure.generation() <= past.generations[slot]
+                    && !past.lives[slot].isUnconfirmed()
                     && !past.lives[slot].isDeceived()) {
                 throw broken("%s %s slot %d at generation %d, which it no longer holds"
                         .formatted(past.lives[slot], what, slot, tenure.generation()));

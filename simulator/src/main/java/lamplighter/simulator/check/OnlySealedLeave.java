@@ -47,6 +47,9 @@ final class OnlySealedLeave extends Checker {
                 leaves(member, afresh);
             }
         }
+        if (!history.isDamaged()) {
+            before.unconfirmed().forEach(gone -> checkStopped(history.life(gone.incarnation())));
+        }
         for (Member member : after.members()) {
             if (member.admitted() > before.epoch()
                     && left.remove(member.incarnation())
@@ -80,7 +83,10 @@ final class OnlySealedLeave extends Checker {
     }
 
     private void checkStopped(@Nullable IncarnationHistory life) {
-        if (life != null && life.agent().isServingAs(life.incarnation()) && !life.isDeceived()) {
+        if (life != null
+                && life.agent().isServingAs(life.incarnation())
+                && !life.isDeceived()
+                && !life.isUnconfirmed()) {
             throw broken(life + " has left the roster, but would admit a request or is running an app");
         }
     }

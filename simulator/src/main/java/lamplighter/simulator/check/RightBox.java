@@ -45,6 +45,7 @@ final class RightBox extends Checker {
         }
         if (life.isSealedByOthers()
                 && now() > life.statedUntil()
+                && !life.isUnconfirmed()
                 && !life.isDeceived()
                 && !edge.clockStoodSince(life.bornAt())) {
             throw broken("%s forwarded %s to %s, whose lease is over".formatted(edge, route.hostname(), life));

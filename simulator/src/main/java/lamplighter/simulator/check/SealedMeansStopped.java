@@ -6,7 +6,7 @@ import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
-/** A box stops before anyone may replace it (rule 7): from the seal on, it admits no request and runs no app. */
+/** A box stops before anyone may replace it (rule 7): from the seal on, it admits no request and runs no app. {@link OneServer} answers for one that is unconfirmed. */
 final class SealedMeansStopped extends Checker {
     SealedMeansStopped(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
@@ -29,7 +29,7 @@ final class SealedMeansStopped extends Checker {
     }
 
     private void check(IncarnationHistory life) {
-        if (life.agent().isServingAs(life.incarnation()) && !isExcused(life.agent())) {
+        if (life.agent().isServingAs(life.incarnation()) && !life.isUnconfirmed() && !isExcused(life.agent())) {
             throw broken(life + " is sealed, but would admit a request or is running an app");
         }
     }

@@ -1,8 +1,14 @@
 package lamplighter.simulator.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Operator;
 
 /** Faults that matter only together, and that chance alone joined too seldom to catch the planted bugs. */
@@ -12,7 +18,11 @@ public enum CombinedFault implements Fault {
     /** A box lives on vouches alone, they come late, and then they stop. */
     LAST_VOUCH_LATE,
     /** A box crashes and comes back; an heir stalls at its claim, and is slow to hear what it missed. */
-    HEIR_SLEEPS_THROUGH;
+    HEIR_SLEEPS_THROUGH,
+    /** Some boxes and edges lose the bucket and the others, and keep each other. */
+    SITE_SPLITS_OFF,
+    /** The bucket is away for all, and comes back for one node at a time. */
+    STAGGERED_RETURN;
 
     @Override
     public void strike(FaultSchedule schedule) {
@@ -34,6 +44,11 @@ public enum CombinedFault implements Fault {
                 box.slowLinks(Duration.ZERO, random.seconds(0.5, 2.5), schedule.spell(10, 20));
                 schedule.during(random.seconds(2, 10), () -> box.isolate(schedule.spell(10, 30)));
             }
+            case SITE_SPLITS_OFF -> splitOff(schedule);
+            case STAGGERED_RETURN -> {
+                Duration outage = schedule.spell(5, 60);
+                machines(schedule).forEach(each -> each.uplink().cut(outage.plus(random.seconds(0, 20))));
+            }
             case HEIR_SLEEPS_THROUGH -> {
                 String point = random.oneOf(List.of("get apps/", "put apps/"));
                 List<BoxMachine> others = schedule.liveBoxes();
@@ -48,6 +63,26 @@ public enum CombinedFault implements Fault {
                         }));
                 box.kill();
                 schedule.later(random.seconds(1, 8), box::start);
+            }
+        }
+    }
+
+    private static List<Machine> machines(FaultSchedule schedule) {
+        return Stream.<Machine>concat(schedule.fleet.boxes().stream(), schedule.fleet.edges().stream())
+                .toList();
+    }
+
+    private static void splitOff(FaultSchedule schedule) {
+        Duration spell = schedule.spell(20, 120);
+        double edgeShare = schedule.random.oneOf(List.of(0.5, 1.0));
+        Map<Boolean, List<Machine>> sides = machines(schedule).stream()
+                .collect(Collectors.partitioningBy(
+                        each -> schedule.random.chance(each instanceof BoxMachine ? 0.4 : edgeShare)));
+        for (Machine lost : requireNonNull(sides.get(true))) {
+            lost.uplink().cut(spell);
+            for (Machine other : requireNonNull(sides.get(false))) {
+                lost.cutPathTo(other, spell);
+                other.cutPathTo(lost, spell);
             }
         }
     }

@@ -18,6 +18,8 @@ public enum OperatorAct implements Fault {
     EVICT,
     SET_LEASE,
     SET_WITNESS,
+    SET_WITNESS_LEASE,
+    SET_RIDE_OUT,
     SET_REBALANCE,
     SET_ORPHAN_WAIT,
     SET_RETRY_READS,
@@ -53,7 +55,29 @@ public enum OperatorAct implements Fault {
                 long millis = random.oneOf(List.of(0, 2, 4, 8, 12, 20)) * 1000L;
                 meddle(schedule, operator.set("lease=" + millis + "ms", old -> old.withLeaseMillis(millis)));
             }
-            case SET_WITNESS -> meddle(schedule, operator.set("witness", old -> old.withWitness(!old.witness())));
+            case SET_WITNESS_LEASE -> {
+                long millis = schedule.random.oneOf(List.of(0L, 500L, 1000L, 10_000L));
+                meddle(schedule, operator.set("witness-lease=" + millis, old -> old.withWitnessLeaseMillis(millis)));
+            }
+            case SET_RIDE_OUT ->
+                meddle(
+                        schedule,
+                        operator.set(
+                                "ride-out",
+                                old -> old.withRideOut(old.witness()
+                                        && !old.rideOut()
+                                        && schedule.fleet.spec().settings().rideOut())));
+            case SET_WITNESS ->
+                meddle(
+                        schedule,
+                        operator.set(
+                                "witness",
+                                old -> old.withWitness(!old.witness())
+                                        .withRideOut(!old.witness()
+                                                && schedule.fleet
+                                                        .spec()
+                                                        .settings()
+                                                        .rideOut())));
             case SET_REBALANCE ->
                 meddle(schedule, operator.set("rebalance", old -> old.withRebalance(!old.rebalance())));
             case SET_ORPHAN_WAIT -> {

@@ -48,10 +48,14 @@ final class Connection {
 
     Link<ToBox> edgeSide() {
         return new Link<>() {
+            private String edgeRun = "";
+
             @Override
             public void send(ToBox message) {
-                if (message instanceof ToBox.Withdrawal withdrawal) {
-                    agent.machine().fleet.observer().withdrew(withdrawal);
+                if (message instanceof ToBox.Hello hello) {
+                    edgeRun = hello.edge();
+                } else if (message instanceof ToBox.Withdrawal withdrawal) {
+                    agent.machine().fleet.observer().withdrew(edgeRun, withdrawal);
                 }
                 if (established) {
                     edgeEnd.send(boxEnd, message);

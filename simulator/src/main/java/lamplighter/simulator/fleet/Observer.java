@@ -12,7 +12,7 @@ public interface Observer {
     default void forwarded(EdgeMachine edge, Decision.Forward route) {}
 
     /** An edge tells a warden that it vouches for a box no more. */
-    default void withdrew(ToBox.Withdrawal withdrawal) {}
+    default void withdrew(String edge, ToBox.Withdrawal withdrawal) {}
 
     /** The box's gate let the request through to the app. */
     default void admitted(Agent agent, Decision.Forward route) {}

@@ -85,9 +85,9 @@ final class Observers implements Observer {
     }
 
     @Override
-    public void withdrew(ToBox.Withdrawal withdrawal) {
+    public void withdrew(String edge, ToBox.Withdrawal withdrawal) {
         for (Observer observer : all) {
-            observer.withdrew(withdrawal);
+            observer.withdrew(edge, withdrawal);
         }
     }
 }

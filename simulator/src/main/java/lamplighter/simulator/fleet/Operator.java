@@ -13,6 +13,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.apps.AppMove;
 import lamplighter.protocol.operator.apps.AppRestart;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -73,6 +74,10 @@ public final class Operator {
 
     public Command evict(String box) {
         return run("evict " + box, context -> Draining.evict(context, box, DRAIN_LIMIT, Progress.NONE));
+    }
+
+    public Command confirmDown(List<String> boxes) {
+        return run("confirm-down " + boxes, context -> Confirmation.confirmDown(context, boxes));
     }
 
     public Command undrain(String box) {

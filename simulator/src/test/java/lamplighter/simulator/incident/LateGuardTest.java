@@ -26,7 +26,7 @@ class LateGuardTest extends Incident {
         BoxMachine box = awakeWithADeafGuard();
 
         complete(fleet.operator().set("witness=on", old -> old.withWitness(true)));
-        runUntil(() -> lifeOf(box).lastBeat().witness() != null);
+        runUntil(() -> lifeOf(box).lastBeat().witnesses() != null);
 
         isSealedWithItsAppsFrozen(box);
     }

@@ -53,10 +53,10 @@ class LeaseCounterexamplesTest extends Incident {
         edge().kill();
         runFor(5);
         BoxMachine box = deafToItsBeats(seconds(4));
-        assertThat(lifeOf(box).lastBeat().witness()).isNull();
+        assertThat(lifeOf(box).lastBeat().witnesses()).isNull();
 
         edge().start();
-        runUntil(() -> lifeOf(box).lastBeat().witness() != null);
+        runUntil(() -> lifeOf(box).lastBeat().witnesses() != null);
         box.isolate(FOR_GOOD);
 
         assertThat(runUntil(() -> !serves(box))).isLessThan(3.5);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
@@ -34,13 +35,21 @@ public final class ClusterSettings {
         return Session.once(
                 context,
                 session -> session.roster()
-                        .thenCompose(roster -> fitsFormat1(change.apply(roster.settings()))
+                        .thenCompose(roster -> fitsFormat1(consistent(change.apply(roster.settings())))
                                 ? FormatUpgrade.ifReady(session).thenAccept(_ -> {})
                                 : FormatUpgrade.require(session, "that setting"))
-                        .thenCompose(_ -> session.amendChoices(roster -> Optional.of(change.apply(roster.settings()))
-                                .filter(wanted -> !wanted.equals(roster.settings()))
-                                .map(Change::setting)))
+                        .thenCompose(_ ->
+                                session.amendChoices(roster -> Optional.of(consistent(change.apply(roster.settings())))
+                                        .filter(wanted -> !wanted.equals(roster.settings()))
+                                        .map(Change::setting)))
                         .thenApply(_ -> session.rosters().roster().settings()));
+    }
+
+    private static Settings consistent(Settings settings) {
+        if (settings.rideOut() && !settings.witness()) {
+            throw new OperatorException(OperatorException.Kind.CONFLICT, "ride-out=on needs witness=on");
+        }
+        return settings;
     }
 
     /** Whether an older release, which rewrites the roster with only the settings that it knows, would lose nothing. */

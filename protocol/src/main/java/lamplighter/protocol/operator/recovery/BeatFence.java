@@ -109,7 +109,7 @@ final class BeatFence {
     private Optional<Beat> standIn(String box) {
         try {
             var profile = new Profile(box, "unknown", "", "", 1, "");
-            return Optional.of(Beat.standIn(context.uniqueId(), profile, BoxState.SERVING, 1));
+            return Optional.of(Beat.standIn(context.uniqueId(), profile, BoxState.SERVING, 1, null));
         } catch (IllegalArgumentException _) {
             return Optional.empty(); // No box can have that name.
         }

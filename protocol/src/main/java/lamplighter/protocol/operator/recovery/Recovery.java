@@ -64,7 +64,33 @@ public final class Recovery {
     }
 
     public static CompletableFuture<Result> run(Context context, Progress progress) {
-        return Session.once(context, session -> new Recovery(session, progress).run());
+        return run(context, false, progress);
+    }
+
+    /** @param noneCutOff the operator's word that no box is riding out an outage, cut off with all its witnesses */
+    public static CompletableFuture<Result> run(Context context, boolean noneCutOff, Progress progress) {
+        return Session.once(context, session -> {
+            var recovery = new Recovery(session, progress);
+            return (noneCutOff ? Futures.done() : recovery.refuseIfBoxesMayRide()).thenCompose(_ -> recovery.run());
+        });
+    }
+
+    /** Waiting out the lease fences no box that rides. It is asked before the halt, so that a refusal changes nothing. */
+    private CompletableFuture<Void> refuseIfBoxesMayRide() {
+        return session.refreshRoster()
+                .thenCompose(_ -> session.choicesCopy().read())
+                .thenAccept(copy -> {
+                    Roster roster = session.rosters().roster();
+                    if (roster.settings().rideOut()
+                            || !roster.unconfirmed().isEmpty()
+                            || copy.filter(choices -> choices.settings().rideOut())
+                                    .isPresent()) {
+                        throw new OperatorException(
+                                OperatorException.Kind.CONFLICT,
+                                "with ride-out=on, a box that is cut off with all its witnesses serves on through a recovery;"
+                                        + " make sure that every site is off or reaches the bucket, and add --none-cut-off");
+                    }
+                });
     }
 
     private CompletableFuture<Result> run() {

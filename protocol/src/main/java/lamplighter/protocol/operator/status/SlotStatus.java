@@ -76,6 +76,13 @@ public record SlotStatus(
             return dark(past + ", and " + next, binding.since());
         }
         Member member = roster.member(owner.number());
+        Owner awaited = binding.awaits();
+        if (awaited != null && !roster.knowsStopped(awaited)) {
+            return dark(
+                    "its last owner %s may still be serving, cut off with its witnesses; if it is off, run 'lamplighter confirm-down %s'"
+                            .formatted(awaited.box(), awaited.box()),
+                    binding.since());
+        }
         if (member != null && !roster.hasLeft(owner)) {
             return ownedBy.apply(member);
         }

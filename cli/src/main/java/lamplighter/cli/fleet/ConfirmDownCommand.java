@@ -1,0 +1,41 @@
+package lamplighter.cli.fleet;
+
+import java.util.List;
+import lamplighter.cli.common.Converters;
+import lamplighter.cli.common.ReportingCommand;
+import lamplighter.protocol.operator.fleet.Confirmation;
+import lamplighter.protocol.roster.Departure;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "confirm-down",
+        description = {
+            "Says that boxes which were lost with all their witnesses are off, so that their apps may wake elsewhere.",
+            "Only ride-out=on needs it, and 'status' names the boxes. If one is only cut off, two copies of its apps run."
+        },
+        footer = "%nExample:%n  lamplighter confirm-down box-17 box-18")
+public final class ConfirmDownCommand extends ReportingCommand {
+    @Parameters(paramLabel = "BOX", arity = "1..*", converter = Converters.Box.class, description = "The boxes' names.")
+    private List<String> boxes;
+
+    @Override
+    protected int run() {
+        List<String> confirmed = await(context -> Confirmation.confirmDown(context, boxes)).stream()
+                .map(Departure::box)
+                .distinct()
+                .toList();
+        var json = object();
+        confirmed.forEach(json.putArray("confirmed")::add);
+        report(
+                json,
+                String.join(
+                        System.lineSeparator(),
+                        boxes.stream()
+                                .map(box -> confirmed.contains(box)
+                                        ? "The apps of " + box + " may wake."
+                                        : "Nothing waits for " + box + ".")
+                                .toList()));
+        return 0;
+    }
+}

@@ -1,0 +1,153 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.roster.Departure;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
+import org.junit.jupiter.api.Test;
+
+/** {@code ride-out=on}. */
+class RideOutTest extends Incident {
+    private static final Settings RIDING =
+            WITNESSED.withWitnessLeaseMillis(1000).withRideOut(true);
+
+    private BoxMachine openRiding() {
+        open(6, 3, 1, RIDING);
+        runFor(10);
+        return owner();
+    }
+
+    private void cutTheBucket(Duration spell) {
+        Stream.<Machine>concat(fleet.boxes().stream(), fleet.edges().stream())
+                .forEach(machine -> machine.uplink().cut(spell));
+    }
+
+    /** The box and every edge lose the bucket and the other boxes, and keep each other. */
+    private void splitOff(BoxMachine box, Duration spell) {
+        box.uplink().cut(spell);
+        fleet.edges().forEach(edge -> edge.uplink().cut(spell));
+        allBut(box).forEach(other -> other.isolate(spell));
+    }
+
+    @Test
+    void anOutageOfAnHourDelaysNoReadAndMovesNothing() {
+        openRiding();
+        long generation = shop().generation();
+        long lapses = count(Event.LAPSED);
+
+        cutTheBucket(Duration.ofHours(1));
+        for (int i = 0; i < 370; i++) {
+            var read = send(false);
+            runFor(0.7); // A sleeping app takes up to half a second to wake.
+            assertThat(read.getNow(null)).isInstanceOf(Answer.Served.class);
+            runFor(9.3);
+        }
+        assertThat(count(Event.LAPSED)).isEqualTo(lapses);
+        assertThat(shop().generation()).isEqualTo(generation);
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void aCommitIsNotConfirmedWhileTheBoxRides() {
+        openRiding();
+        long count = shopsCount();
+
+        cutTheBucket(seconds(60));
+        runFor(30);
+        assertThat(post()).isNotInstanceOf(Answer.Served.class);
+        runFor(60);
+        assertThat(shopsCount()).isEqualTo(count);
+    }
+
+    @Test
+    void aBoxThatStallsInTheOutageRidesOnAfterwards() {
+        BoxMachine box = openRiding();
+        cutTheBucket(seconds(200));
+        runFor(30);
+
+        box.pause(seconds(5));
+        runFor(7);
+        assertThat(serves(box)).isTrue();
+    }
+
+    @Test
+    void anEdgeThatGetsTheBucketBackFirstGoesOnVouching() {
+        BoxMachine box = openRiding();
+        fleet.boxes().forEach(each -> each.uplink().cut(seconds(100)));
+        runFor(90);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+
+        runFor(40);
+        assertThat(owner()).isEqualTo(box);
+    }
+
+    @Test
+    void aWitnessThatRestartsEndsTheRide() {
+        BoxMachine box = openRiding();
+        cutTheBucket(seconds(60));
+        runFor(30);
+
+        edge().kill();
+        edge().start();
+        runFor(2);
+        assertThat(serves(box)).isFalse();
+
+        runFor(40);
+        everythingIsServed();
+        assertThat(owner()).isEqualTo(box);
+    }
+
+    @Test
+    void aBoxThatAloneLosesTheBucketIsStoppedByItsWitnessesAndReplaced() {
+        BoxMachine box = openRiding();
+        var life = lifeOf(box);
+
+        box.uplink().cut(FOR_GOOD);
+        runUntil(life::isSealed);
+        assertThat(life.isUnconfirmed()).isFalse();
+        assertThat(secondsSince(life.lastBeatAt())).isBetween(20.0, 25.0);
+        everythingIsServed();
+    }
+
+    @Test
+    void aBoxThatIsCutOffWithItsWitnessesIsReboundOnTimeButItsHeirWaits() {
+        BoxMachine box = openRiding();
+
+        splitOff(box, seconds(90));
+        runUntilShopLeaves(box);
+        runFor(20);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(serves(box)).isTrue();
+        assertThat(serves(owner())).isFalse();
+
+        runUntil(() -> history.roster().unconfirmed().isEmpty());
+        everythingIsServed();
+    }
+
+    @Test
+    void aBoxThatDiesWithItsWitnessesNeedsTheOperatorsWordHoweverOftenItsSlotMoves() {
+        BoxMachine box = openRiding();
+
+        box.powerOff();
+        fleet.edges().forEach(Machine::powerOff);
+        runUntilShopLeaves(box);
+        fleet.edges().forEach(Machine::start);
+        box.start();
+        runFor(30);
+        BoxMachine firstHeir = owner();
+        complete(fleet.operator().drain(firstHeir.name()));
+        runFor(30);
+        assertThat(history.roster().unconfirmed()).extracting(Departure::box).containsExactly(box.name());
+        assertThat(get()).isNotInstanceOf(Answer.Served.class);
+
+        complete(fleet.operator().confirmDown(List.of(box.name())));
+        everythingIsServed();
+    }
+}
