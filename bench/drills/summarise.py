@@ -24,6 +24,7 @@ FIGURES = {
     "dropped by the drill": "requests.dropped_by_drill",
     "read latency p50, s": "requests.read_latency_s.p50",
     "edges' peak, rps": "edge_peak.rps",
+    "edges' sustained rps": "edge_peak.sustained_rps",
     "edges' cores at the peak": "edge_peak.edge_cores",
     "requests": "requests.sent",
     "failed": "requests.failed",

@@ -152,6 +152,11 @@ public final class Observer implements AutoCloseable {
         return new PeakMeter(popularity, edges).measure(edgeCpuTime);
     }
 
+    /** The most that the edges keep up with when it comes at a fixed rate, and so with less batching than at their peak. */
+    public long sustainedRate(Note.Peak peak) throws InterruptedException {
+        return traffic.sustainedRate(peak.rps());
+    }
+
     /** Replaces the scenario's rate. */
     public void setRate(double rps) {
         traffic.setRate(rps);

@@ -43,7 +43,7 @@ final class PeakMeter {
             for (int i = 0; i < CLIENTS * OPEN_PER_CLIENT; i++) {
                 ask(clients.get(i % CLIENTS));
             }
-            var best = new Note.Peak(0, 0);
+            var best = new Note.Peak(0, 0, 0);
             for (int round = 0, level = 0; round < MOST_ROUNDS && level < LEVEL_ROUNDS; round++) {
                 Note.Peak latest = round(edgeCpuTime);
                 level = latest.rps() > RISE * best.rps() ? 0 : level + 1;
@@ -65,7 +65,8 @@ final class PeakMeter {
         long took = Time.now() - began;
         return new Note.Peak(
                 served.sum() * Time.SECOND / took,
-                (double) edgeCpuTime.get().minus(before).toMillis() * Time.MILLISECOND / took);
+                (double) edgeCpuTime.get().minus(before).toMillis() * Time.MILLISECOND / took,
+                0);
     }
 
     private void ask(Http client) {

@@ -16,7 +16,7 @@ final class Traffic implements AutoCloseable {
     static final long TIMEOUT = 30 * Time.SECOND;
 
     private static final long LONGEST_WARM_UP = 60 * Time.SECOND;
-    private static final long COOLING_STEP = 3 * Time.SECOND;
+    private static final long STEP = 3 * Time.SECOND;
     private static final double ROOMY = 0.7;
 
     /** Above a round trip to a distant edge and on to a distant box. */
@@ -64,8 +64,24 @@ final class Traffic implements AutoCloseable {
         senders.setWarmingUp(false);
         Observer.machineLoad();
         do {
-            run(Time.NEVER, Time.now() + COOLING_STEP, 1);
+            run(Time.NEVER, Time.now() + STEP, 1);
         } while (Observer.machineLoad() > ROOMY && Time.now() < deadline);
+    }
+
+    /** The highest of several fixed rates up to {@code most} at which under 5% of the reads are slow. */
+    long sustainedRate(long most) throws InterruptedException {
+        long sustained = 0;
+        for (int tenths = 3; tenths <= 10; tenths++) {
+            rps = most * tenths / 10.0;
+            slowReads.reset();
+            run(Time.NEVER, Time.now() + STEP, 1);
+            settle();
+            if (slowReads.sum() > rps * Time.seconds(STEP) / 20) {
+                break;
+            }
+            sustained = Math.round(rps);
+        }
+        return sustained;
     }
 
     void setRate(double otherRps) {
@@ -115,7 +131,8 @@ final class Traffic implements AutoCloseable {
             if (counted && !exchange.ok() && !exchange.answer().lostByDrill()) {
                 failed.increment();
             }
-            if (kind != Kind.WRITE && exchange.took() > SLOW) {
+            if (kind != Kind.WRITE
+                    && (exchange.took() > SLOW || exchange.answer().lostByDrill())) {
                 slowReads.increment();
             }
         });

@@ -67,8 +67,8 @@ public sealed interface Note {
         public static final String EDGE_SERVING = "edge_serving";
     }
 
-    /** The most requests a second that the edges carried, and the cores that they used for it. */
-    record Peak(long rps, double edgeCores) implements Note {}
+    /** The most requests a second that the edges carried, the cores that they used for it, and the highest fixed rate that they kept up with. */
+    record Peak(long rps, double edgeCores, long sustainedRps) implements Note {}
 
     /** Which binding object holds each of these hostnames. */
     record Slots(Map<String, Integer> slots) implements Note {}

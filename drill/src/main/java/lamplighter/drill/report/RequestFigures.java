@@ -98,7 +98,10 @@ final class RequestFigures implements Figures {
                 .put("probes_and_surveys_dropped_by_drill", lostProbes)
                 .put("drill_send_lag_max_s", Time.seconds(run.sendLag()));
         if (peak != null) {
-            report.putObject("edge_peak").put("rps", peak.rps()).put("edge_cores", Figures.rounded(peak.edgeCores()));
+            report.putObject("edge_peak")
+                    .put("rps", peak.rps())
+                    .put("sustained_rps", peak.sustainedRps())
+                    .put("edge_cores", Figures.rounded(peak.edgeCores()));
         }
         failures.forEach(requests.putObject("failures")::put);
         requests.set("read_latency_s", reads.latency.toJson());

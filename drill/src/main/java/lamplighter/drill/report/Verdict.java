@@ -60,7 +60,9 @@ final class Verdict {
         line(
                 "",
                 "bystanders lost {/failed/bystanders/reads} reads, {/failed/bystanders/writes} writes and {/failed/bystanders/long} long requests");
-        line("", "the edges' peak was {/edge_peak/rps} a second, on {/edge_peak/edge_cores} cores");
+        line(
+                "",
+                "the edges' peak was {/edge_peak/rps} a second, on {/edge_peak/edge_cores} cores; {/edge_peak/sustained_rps} at a fixed rate");
         line("", "reads took {/requests/read_latency_s/p50} s at p50 and {/requests/read_latency_s/p99} s at p99");
         line("", "reads that met a handover took {/requests/read_latency_in_handover_s/p99} s at p99");
         line("moves", "{/moves} hostnames, {/moves_by_cause/other} of them neither from a victim nor to a newcomer");

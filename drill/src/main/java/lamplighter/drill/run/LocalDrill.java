@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.fleet.Fleet;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.fleet.Machine;
@@ -67,11 +68,13 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         stage.fleet().confineEdges();
         if (atPeak) {
             Note.Peak peak = stage.observer().measurePeak(edgeCpuTime);
-            stage.recorder().note(peak);
-            stage.progress()
-                    .say("the edges carry %,d requests a second at most, on %.2f cores"
-                            .formatted(peak.rps(), peak.edgeCores()));
-            stage.observer().setRate(stage.scenario().traffic().shareOfPeak() * peak.rps());
+            long sustained = stage.observer().sustainedRate(peak);
+            if (sustained == 0) {
+                throw new DrillFailure("the edges keep up with no fixed rate near their peak of " + peak.rps());
+            }
+            stage.recorder().note(new Note.Peak(peak.rps(), peak.edgeCores(), sustained));
+            stage.progress().say("the edges keep up with %,d requests a second".formatted(sustained));
+            stage.observer().setRate(stage.scenario().traffic().shareOfPeak() * sustained);
         }
         long start = Time.now() + Observer.LEAD_IN;
         stage.progress().startsAt(start);
