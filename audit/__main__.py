@@ -32,7 +32,6 @@ def _parser() -> argparse.ArgumentParser:
     add("--demo-apps", dest="real_apps", action="store_false", help="use --demo-app, not processes that keep a log")
     add("--damage", choices=DAMAGES, default=DAMAGES[0], help="what recover must mend (default: old-disk)")
     add("--first-app-port", type=int, default=28100, metavar="P", help="each box takes 80 from here (default: 28100)")
-    add("--first-release", type=Path, metavar="LAUNCHER", help="run an edge and half the boxes with 0.1.0's launcher")
     return parser
 
 

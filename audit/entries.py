@@ -16,7 +16,6 @@ class Setup:
     witness: bool
     real_apps: bool
     hostnames: dict[str, str]
-    on_first_release: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -18,11 +18,8 @@ def wildcard_over(hostname: str) -> str:
 class Catalog:
     """A command takes effect at some instant while it runs. One that fails may have done any part of its work."""
 
-    def __init__(
-        self, steady: dict[str, str], commands: list[Command], backup: float, restore: float, *, gaps: bool = False
-    ) -> None:
-        """Changes between `backup` and `restore` may be lost from then on. With `gaps`, a moving hostname is absent."""
-        self._gap = ABSENT if gaps else frozenset()
+    def __init__(self, steady: dict[str, str], commands: list[Command], backup: float, restore: float) -> None:
+        """Changes between `backup` and `restore` may be lost from then on."""
         self._steps: dict[str, list[tuple[float, Apps]]] = defaultdict(lambda: [(-math.inf, ABSENT)])
         self._steps.update({hostname: [(-math.inf, frozenset([app]))] for hostname, app in steady.items()})
         for command in commands:
@@ -60,5 +57,5 @@ class Catalog:
 
     def _change(self, hostname: str, command: Command, after: Apps) -> None:
         steps = self._steps[hostname]
-        meanwhile = steps[-1][1] | after | self._gap
+        meanwhile = steps[-1][1] | after
         steps += [(command.began, meanwhile), (command.ended, after if command.code == 0 else meanwhile)]

@@ -33,9 +33,7 @@ class History:
         self.damage = self._first(*DAMAGES)
         self.backup = self._first("backup")
         self.restore = self._first("old-disk")
-        changes = (self.setup.hostnames, self.all(Command), self.backup.began, self.restore.began)
-        self.catalog = Catalog(*changes)
-        self._first_catalog = Catalog(*changes, gaps=True)
+        self.catalog = Catalog(self.setup.hostnames, self.all(Command), self.backup.began, self.restore.began)
         floors = [done.fields()["generation_floor"] for done in self.commands("recover") if done.code == 0]
         self.recovered_floor: float = min(floors, default=math.inf)
 
@@ -46,10 +44,6 @@ class History:
     def commands(self, *words: str) -> list[Command]:
         """Returns the commands that begin with these words."""
         return [command for command in self.all(Command) if command.args[: len(words)] == list(words)]
-
-    def catalog_of(self, edge: str) -> Catalog:
-        """The first release's edges do not know a hostname while it moves."""
-        return self._first_catalog if edge in self.setup.on_first_release else self.catalog
 
     def phases(self, *names: str) -> list[Phase]:
         """Returns the phases of these names."""

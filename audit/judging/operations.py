@@ -156,7 +156,7 @@ def _failures(history: History, *phases: str) -> Findings:
     for phase in history.phases(*phases):
         for request in history.all(Request):
             if phase.began <= request.sent <= phase.ended:
-                apps = history.catalog_of(request.edge).possible(request.hostname, history.start, request.received)
+                apps = history.catalog.possible(request.hostname, history.start, request.received)
                 if None not in apps:
                     yield None if request.status == 200 else str(request)
 

@@ -27,7 +27,7 @@ def replies_come_from_the_right_app(history: History) -> Findings:
         if request.status in (200, 404):
             lagged = request.sent - CATALOG_LAG_S
             since = lagged if history.undisturbed(request.edge, lagged, request.received) else history.start
-            catalog = history.catalog_of(request.edge)
+            catalog = history.catalog
             now = catalog.possible(request.hostname, request.sent, request.received)
             lately = catalog.possible(request.hostname, since, request.received)
             sound = None in lately if request.status == 404 else request.app in (lately if None in now else now)
@@ -39,7 +39,7 @@ def recovered_replies_follow_the_new_catalog(history: History) -> Findings:
     for listing in history.commands("hosts", "list")[-1:]:
         listed = {row["hostname"]: row["app"] for row in listing.fields()["hostnames"]}
         for request in history.served:
-            if request.generation >= history.recovered_floor and request.edge not in history.setup.on_first_release:
+            if request.generation >= history.recovered_floor:
                 app = listed.get(request.hostname) or listed.get(wildcard_over(request.hostname))
                 yield None if request.app == app else f"{request}, when the recovered catalog gives {app}"
 

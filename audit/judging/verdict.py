@@ -16,7 +16,6 @@ NEED_REAL_APPS: list[Check] = [
     routing.apps_see_a_request_once,
     routing.nothing_leaks_to_apps,
 ]
-NEED_WILDCARDS: list[Check] = [generations.crossings_raise_the_generation]
 CHECKS: list[Check] = [
     one_server.boxes_claim_only_what_they_hold,
     generations.stored_generations_rise,
@@ -54,7 +53,7 @@ CHECKS: list[Check] = [
     operations.status_reports_the_dark,
     operations.the_catalog_is_as_commanded,
     operations.nodes_exit_as_documented,
-    *NEED_WILDCARDS,
+    generations.crossings_raise_the_generation,
     *NEED_REAL_APPS,
 ]
 
@@ -66,9 +65,6 @@ def report(entries: list[Entry], out: TextIO) -> bool:
     for check in CHECKS:
         if check in NEED_REAL_APPS and not history.setup.real_apps:
             print(f"{'skipped':9}{check.__name__:42} needs real apps", file=out)
-            continue
-        if check in NEED_WILDCARDS and history.setup.on_first_release:
-            print(f"{'skipped':9}{check.__name__:42} needs wildcards", file=out)
             continue
         findings = list(check(history))
         violations = [finding for finding in findings if finding]

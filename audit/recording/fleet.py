@@ -61,11 +61,6 @@ class Fleet:
         self.twin = self._box("twin", "box-0", options.boxes)
         self.edges = [self._edge(number) for number in range(2)]
         self.driven = self._box("driven", "driven", options.boxes + 1, driver=True)
-        self.on_first_release: list[str] = []
-        if options.first_release:
-            for node in [box.node for box in self.boxes[1::2]] + [self.edges[1].node]:
-                node.launcher = options.first_release.resolve()
-                self.on_first_release.append(node.name)
 
     async def start_store(self) -> None:
         """Opens the wires and starts the store."""

@@ -51,7 +51,6 @@ class Node:
         self._output = out / "logs" / f"{name}.log"
         self._journal = log
         self._life: asyncio.Task[None] | None = None
-        self.launcher = LAUNCHER
         self.pid = 0
 
     @property
@@ -69,7 +68,7 @@ class Node:
         self._output.parent.mkdir(exist_ok=True)
         with self._output.open("a") as log:
             process = await asyncio.create_subprocess_exec(
-                self.launcher, *self._args, env=self._environment, cwd=self.disk, stdout=log, stderr=log
+                LAUNCHER, *self._args, env=self._environment, cwd=self.disk, stdout=log, stderr=log
             )
         self.pid = process.pid
         self._life = asyncio.create_task(self._note_exit(process))

@@ -121,12 +121,11 @@ class Mover:
         self._store_log = store_log
         self._moves = dict.fromkeys(self.hostnames, 0)
 
-    async def prepare(self, *, wildcard: bool) -> None:
+    async def prepare(self) -> None:
         """Adds the hostnames, and a wildcard that one of them must never fall to."""
         for hostname in self.hostnames:
             await self.move(hostname)
-        if wildcard:
-            await self._console.insist("hosts", "add", "*.wild.test", "--app", "wild")
+        await self._console.insist("hosts", "add", "*.wild.test", "--app", "wild")
 
     async def move(self, hostname: str, *, interrupted: bool = False) -> None:
         """Gives a hostname to a new app. If `interrupted`, the command is killed once it has taken the hostname."""

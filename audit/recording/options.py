@@ -18,4 +18,3 @@ class Options:
     real_apps: bool
     damage: str
     first_app_port: int
-    first_release: Path | None

@@ -48,17 +48,17 @@ async def record(options: Options) -> None:
 async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
     # One app in five has two hostnames.
     hostnames = {f"site-{n}.test": f"app-{n - (n % 6 == 5)}" for n in range(options.hostnames)}
-    journal.add(Setup(options.seed, options.witness, options.real_apps, hostnames, fleet.on_first_release))
+    journal.add(Setup(options.seed, options.witness, options.real_apps, hostnames))
     console = Console(fleet.operators.address, journal)
     await _prepare(options, fleet, console, hostnames)
     operators = [Operator(name, console, options.seed) for name in ("north", "south")]
     mover = Mover(console, options.out / STORE_LOG)
-    await mover.prepare(wildcard=not options.first_release)
-    zones = () if options.first_release else ("lasting", "lapsing")
+    await mover.prepare()
+    zones = ("lasting", "lapsing")
     crossers = [Crosser(zone, console, mover.taken, options.seed, lapsing=zone == "lapsing") for zone in zones]
     for crosser in crossers:
         await crosser.prepare()
-    crossing = [hostname for crosser in crossers for hostname in crosser.hostnames] or mover.hostnames
+    crossing = [hostname for crosser in crossers for hostname in crosser.hostnames]
     changing = [hostname for operator in operators for hostname in operator.hostnames] + mover.hostnames
     load = Load(fleet.edges, list(hostnames), changing, options.seed, journal)
 
@@ -77,8 +77,7 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
         watchers += [watch.watch_serving(box.node, journal), watch.watch_members(box.node, journal)]
     for edge in fleet.edges:
         watchers += [watch.watch_routes(edge.node, load.pick, journal), watch.watch_readiness(edge.node, journal)]
-        if crossers:
-            watchers.append(watch.watch_routes(edge.node, partial(random.choice, crossing), journal))
+        watchers.append(watch.watch_routes(edge.node, partial(random.choice, crossing), journal))
     background = [asyncio.create_task(watcher) for watcher in watchers]
     async with load.aimed_at(crossing, CROSSING_REQUESTS_PER_S):
         for name, act in phases.in_order().items():

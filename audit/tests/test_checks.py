@@ -251,9 +251,6 @@ ALLOWED: Cases = {
         "after an outage": doctored(LATE_CLAIM, Fault("kill", STORE, 101, 140), without=(CLAIM, COMMIT)),
     },
     routing.replies_come_from_the_right_app: {
-        "the first release's edge, while it moves": doctored(
-            replace(SETUP, on_first_release=["edge-0"]), *UNKNOWN_WHILE_MOVING, without=(SETUP,)
-        ),
         "a failed command may have done nothing": doctored(
             replace(REPLACE, code=-9), served(160, "GET", "box-1", 2, 2)
         ),
