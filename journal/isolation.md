@@ -33,7 +33,7 @@ the box stops serving. In a third it did not come forward, and ended 0.8 s after
 needs a cgroup, or a seccomp filter on `setsid`, which would break daemons.
 
 **The price.** The chain of tools that starts an app grew from 6 to 10.5 ms of CPU. Looking for new sessions every 2 s raised the CPU of a quiet
-guard with 40 apps from 0.6% to 1.6% of a core, so a guard that is root or has cgroups looks every 10 s.
+guard with 40 apps from 0.6% to 1.6% of a core, so a guard that is root or has cgroups looks every 10 s, which gave 1.0% (one minute each).
 
 ## Processes that got away
 
