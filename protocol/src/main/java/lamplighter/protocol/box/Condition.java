@@ -35,7 +35,7 @@ final class Condition {
             // A path that comes and goes must not have slots moved to and fro.
             relapses = context.elapsed(reachedAgainAt, RELAPSE_WITHIN) ? 0 : relapses + 1;
             reachedAgainAt = context.now();
-            probationEnds = probationEnds.orLater(probation(relapses - 1));
+            probationEnds = probationEnds.orLater(probation(relapses));
         }
         if (draining) {
             return now(BoxState.DRAINING, "it was asked to stop");
@@ -44,7 +44,7 @@ final class Condition {
         } else if (!unreachedBy.isEmpty()) {
             return now(BoxState.UNREACHABLE, "requests from " + String.join(", ", unreachedBy) + " do not reach it");
         } else if (context.now().isBefore(probationEnds)) {
-            return now(BoxState.PROBATION, "it keeps crashing or being cut off, and earns no apps for a while");
+            return now(BoxState.PROBATION, "it has kept crashing, or was cut off, and earns no apps for a while");
         }
         return now(BoxState.SERVING, "nothing is wrong with it");
     }

@@ -1,0 +1,159 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.Traffic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Boxes that beat, but that some or all of the edges cannot reach (rule 15). */
+class PartialLossTest extends Incident {
+    private static final int HOSTNAMES = 90;
+    private static final Duration CUT = Duration.ofSeconds(100);
+
+    enum Loss {
+        BOTH_WAYS,
+        TO_THE_BOX,
+        TO_THE_EDGE,
+        NEW_CONNECTIONS
+    }
+
+    private long claimsBefore;
+
+    @ParameterizedTest
+    @CsvSource({"BOTH_WAYS, 3", "TO_THE_BOX, 3", "TO_THE_EDGE, 3", "NEW_CONNECTIONS, 3", "BOTH_WAYS, 1", "NEW_CONNECTIONS, 1"})
+    void aBoxHandsItsSlotsOverLongBeforeALeaseAndLaterTakesItsShareAgain(Loss loss, int edgesCut) {
+        openWithTraffic(3);
+        BoxMachine box = owner();
+        int held = box.agent().wouldServe().size();
+        lose(loss, fleet.edges().subList(0, edgesCut), List.of(box));
+
+        assertThat(runUntil(() -> !serves(box))).isLessThan(5);
+        everythingIsServed();
+        assertThat(history.roster().named(box.name()).state()).isEqualTo(BoxState.UNREACHABLE);
+        assertThat(claims()).isEqualTo(held);
+        assertThat(fleet.edges()).allMatch(EdgeMachine::isReady);
+
+        runFor(CUT.toSeconds());
+        runUntil(() -> serves(box));
+        assertThat(count(Event.SEALED)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aWholePoolIsEmptiedAndNoneOfItInherits(Loss loss) {
+        openWithTraffic(3);
+        List<BoxMachine> pool = poolOf(wardens().getFirst());
+        int held = pool.stream().mapToInt(box -> box.agent().wouldServe().size()).sum();
+        lose(loss, fleet.edges(), pool);
+
+        assertThat(runUntil(() -> pool.stream().noneMatch(this::serves))).isLessThan(8);
+        everythingIsServed();
+        assertThat(claims()).isLessThan(held * 5 / 4);
+        assertThat(fleet.edges()).allMatch(EdgeMachine::isReady);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BOTH_WAYS, true", "BOTH_WAYS, false", "TO_THE_EDGE, false", "NEW_CONNECTIONS, true"})
+    void anEdgeThatAloneFailsManyBoxesTurnsUnreadyAndNothingMoves(Loss loss, boolean all) {
+        openWithTraffic(2);
+        lose(loss, List.of(edge()), all ? fleet.boxes() : poolOf(owner()));
+
+        assertThat(runUntil(() -> !edge().isReady())).isLessThan(10);
+        runFor(60);
+        assertThat(edge().isReady()).isFalse();
+        assertThat(fleet.edges().getLast().isReady()).isTrue();
+
+        runUntil(edge()::isReady);
+        runFor(20);
+        assertThat(claims()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void nothingMovesWhenNoBoxIsBetter(Loss loss) {
+        openWithTraffic(2);
+        lose(loss, fleet.edges(), fleet.boxes());
+
+        assertThat(fleet.runUntil(() -> !fleet.edges().stream().allMatch(EdgeMachine::isReady), CUT)).isFalse();
+        assertThat(claims()).isZero();
+    }
+
+    @Test
+    void nothingMovesWhenTheOnlyEdgePausesOrRestarts() {
+        openWithTraffic(1);
+        edge().pause(seconds(20));
+        runFor(30);
+        edge().kill();
+        runFor(20);
+        edge().start();
+        runFor(30);
+
+        assertThat(claims()).isZero();
+        assertThat(count(Event.STATE_CHANGED)).isZero();
+    }
+
+    @Test
+    void aLinkThatAFirewallHasForgottenIsReplacedAndNothingMoves() {
+        openWithTraffic(2);
+        fleet.edges().forEach(owner()::loseConnectionsWith);
+
+        runFor(30);
+
+        assertThat(count(Traffic.Outcome.REQUEST_REFUSED)).isZero();
+        assertThat(claims()).isZero();
+        everythingIsServed();
+    }
+
+    @Test
+    void aBoxThatIsCutOffAgainAndAgainIsNotRefilledEachTime() {
+        openWithTraffic(2);
+        BoxMachine box = owner();
+        int held = box.agent().wouldServe().size();
+
+        IntStream.range(0, 12).forEach(_ -> {
+            box.isolate(seconds(10));
+            runFor(35);
+        });
+
+        assertThat(claims()).isLessThanOrEqualTo(4L * held);
+    }
+
+    private void openWithTraffic(int edges) {
+        open(18, edges, HOSTNAMES, Settings.DEFAULT);
+        var _ = new Traffic(fleet, HOSTNAMES, 60, 0.5, 0, (_, _, _) -> {});
+        runFor(5);
+        claimsBefore = count(Event.CLAIMED);
+    }
+
+    private long claims() {
+        return count(Event.CLAIMED) - claimsBefore;
+    }
+
+    private List<BoxMachine> poolOf(BoxMachine one) {
+        return fleet.boxes().stream().filter(box -> box.pool().equals(one.pool())).toList();
+    }
+
+    private static void lose(Loss loss, List<EdgeMachine> edges, List<BoxMachine> boxes) {
+        BiConsumer<EdgeMachine, BoxMachine> toBox = (edge, box) -> edge.cutPathTo(box, CUT);
+        BiConsumer<EdgeMachine, BoxMachine> toEdge = (edge, box) -> box.cutPathTo(edge, CUT);
+        BiConsumer<EdgeMachine, BoxMachine> act = switch (loss) {
+            case BOTH_WAYS -> toBox.andThen(toEdge);
+            case TO_THE_BOX -> toBox;
+            case TO_THE_EDGE -> toEdge;
+            case NEW_CONNECTIONS -> (edge, box) -> box.refuseConnectionsFrom(edge, CUT);
+        };
+        edges.forEach(edge -> boxes.forEach(box -> act.accept(edge, box)));
+    }
+}
