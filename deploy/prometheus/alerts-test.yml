@@ -191,3 +191,29 @@ tests:
           - exp_labels: {severity: page, instance: a}
             exp_annotations:
               summary: Five apps or more fail on this box, so the box is the likely cause. See `lamplighter status`.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_edge_unreachable_boxes{instance="e"}
+        values: 0x8 1 0 1x20
+    alert_rule_test:
+      - {alertname: LamplighterBoxUnreachable, eval_time: 10m}
+      - alertname: LamplighterBoxUnreachable
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: e}
+            exp_annotations:
+              summary: This edge's requests cannot reach a box that beats. `lamplighter status` and `boxes` say which is at fault.
+
+  - interval: 1m
+    input_series:
+      - series: lamplighter_edge_ready{instance="e"}
+        values: 0 1x9 0x20
+    alert_rule_test:
+      - {alertname: LamplighterEdgeUnready, eval_time: 10m}
+      - alertname: LamplighterEdgeUnready
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: e}
+            exp_annotations:
+              summary: This edge should get no traffic. Its /readyz says why.

@@ -58,6 +58,20 @@ groups:
         annotations:
           summary: This edge hears nothing from over a tenth of the live boxes.
 
+      - alert: LamplighterBoxUnreachable
+        expr: lamplighter_edge_unreachable_boxes > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: This edge's requests cannot reach a box that beats. `lamplighter status` and `boxes` say which is at fault.
+
+      - alert: LamplighterEdgeUnready
+        expr: lamplighter_edge_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: This edge should get no traffic. Its /readyz says why.
+
       - alert: LamplighterEdgeOverloaded
         expr: sum by (instance) (rate(lamplighter_edge_refusals_total{reason="overloaded"}[2m])) > 0
         for: 5m

@@ -58,6 +58,7 @@ final class Edge implements AutoCloseable {
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
         var meters = new Meters(node.metrics(), "lamplighter_edge_");
+        meters.gauge("ready", "1 while this edge is fit for traffic.", () -> router.isReady() ? 1 : 0);
         meters.gauge("unreachable_boxes", "Boxes that this edge's requests cannot reach.", router::unreachableBoxes);
         meters.gauge("connections", "Open client connections.", relay::connections);
         meters.gauge("box_connections", "Connections for requests to boxes, busy or idle.", relay::upstreamConnections);

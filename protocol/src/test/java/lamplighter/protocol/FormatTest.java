@@ -69,6 +69,15 @@ class FormatTest {
                         {"write":"w","edges":[{"name":"e1","pool":"dc","key":"k"}]}"""),
                 new Golden(EdgeDirectory.Listing.class, """
                         {"write":"w","edges":[{"name":"e1","pool":"dc","key":"k"}],"seen":{"e1":1800000000000}}"""),
+                new Golden(EdgeDirectory.Listing.class, """
+                        {"write":"w","edges":[],"reports":{"e1":{"at":1800000000000,"floor":0,"unreached":[7]}}}"""),
+                new Golden(ToBox.class, """
+                        {"type":"Hint","serial":2,"epoch":5,"wanted":[],"catalog":9,"reach":{"works":true,"blamed":false}}"""),
+                new Golden(ToEdge.class, """
+                        {"type":"Word","hint":2,"leaseMillis":7000,"epoch":5,"held":[],"dropped":[],\
+                        "bucketAgeMillis":40,"catalog":9}"""),
+                new Golden(ToEdge.class, """
+                        {"type":"Ping"}"""),
                 new Golden(ToBox.class, """
                         {"type":"Hello","incarnation":"i1","edge":"e1/r","pool":"dc"}"""),
                 new Golden(ToBox.class, """

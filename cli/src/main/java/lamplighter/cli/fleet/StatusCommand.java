@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Sums up the fleet. Exits 1 while any hostname lacks a live owner.",
+        description = "Sums up the fleet. Exits 1 while any hostname lacks a live owner that edges reach.",
         footer = "%nExample:%n  lamplighter status || lamplighter hosts list --dark")
 public final class StatusCommand extends ReportingCommand {
     private static final int DEPARTURES_SHOWN = 3;
@@ -60,6 +60,7 @@ public final class StatusCommand extends ReportingCommand {
         tally(beating(status), box -> profile(box).version()).forEach(json.putObject("versions")::put);
         tally(beating(status), box -> profile(box).pool()).forEach(json.putObject("pools")::put);
         unconfirmed(roster).forEach(json.putArray("unconfirmed_boxes")::add);
+        status.reach().edgesAtFault().forEach(json.putArray("edges_at_fault")::add);
         var failing = json.putArray("failing_apps");
         status.boxes()
                 .forEach(box -> box.failingApps()
@@ -98,6 +99,7 @@ public final class StatusCommand extends ReportingCommand {
                     "boxes may be serving, cut off with their witnesses. Once you know that they are off: lamplighter confirm-down "
                             + String.join(" ", unconfirmed(roster)));
         }
+        status.reach().edgesAtFault().forEach(edge -> summary.row("Unready", "%s cannot reach %s boxes, which other edges reach".formatted(edge, Words.number(status.reach().unreachedBy(edge).size()))));
         status.examples()
                 .forEach(dark -> summary.row(
                         "Dark", dark.row().hostname() + ": " + dark.standing().whyDark()));

@@ -147,9 +147,7 @@ final class RollCall {
         readGap = Spans.min(LONGEST_READ_GAP, readGap.multipliedBy(2));
         RetriedReads.object(context, EdgeDirectory.KEY, found -> {
             reading = false;
-            reports = found == null || !calling
-                    ? ReachReports.NONE
-                    : new ReachReports(EdgeDirectory.Listing.in(found).reports(), found.now(), host.roster());
+            reports = calling ? ReachReports.in(found, host.roster()) : ReachReports.NONE;
             judge();
         });
     }

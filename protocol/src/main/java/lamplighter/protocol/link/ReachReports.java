@@ -1,5 +1,7 @@
 package lamplighter.protocol.link;
 
+import org.jspecify.annotations.Nullable;
+import lamplighter.protocol.bucket.GetResult;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -90,6 +92,11 @@ public final class ReachReports {
         fewestComplaints = complainants.size() < roster.members().size()
                 ? 0
                 : complainants.values().stream().mapToInt(Set::size).min().orElse(0);
+    }
+
+    /** The reports in the directory of edges, as it was read. */
+    public static ReachReports in(GetResult.@Nullable Found directory, Roster roster) {
+        return directory == null ? NONE : new ReachReports(EdgeDirectory.Listing.in(directory).reports(), directory.now(), roster);
     }
 
     /** The edges that have a current report. */

@@ -21,14 +21,6 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
-    static final Router.Upstreams NO_PROXY = new Router.Upstreams() {
-        @Override
-        public void recall(Member box) {}
-
-        @Override
-        public void abandon(Member box) {}
-    };
-
     private static final class Unanswered implements Link<ToBox> {
         @Override
         public void send(ToBox message) {}
@@ -47,7 +39,7 @@ class RouterTest {
             called.add(member);
             return new Unanswered();
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, NO_PROXY);
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
 
         router.start();
         desk.bench.runUntil(router::isReady);
@@ -71,7 +63,7 @@ class RouterTest {
             boxes.add(listener);
             return new Unanswered();
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, NO_PROXY);
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
         router.start();
         desk.bench.runUntil(() -> router.isReady() && !boxes.isEmpty());
         var held = new ToEdge.Held(desk.rows().getFirst().slot(), 1, 0, false);
@@ -101,7 +93,7 @@ class RouterTest {
         Links none = (_, _) -> {
             throw new AssertionError("the roster has no box");
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), none, NO_PROXY);
+        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), none, new NoProxy());
 
         router.preload();
         desk.bench.runFor(Duration.ofSeconds(10));

@@ -1,5 +1,8 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.ReachReports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
@@ -110,7 +113,7 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus st
         var beat =
                 owner == null ? completedFuture(Optional.<Beats.Stored>empty()) : new Beats(session).read(owner.box());
         boolean belowFloor = rows.stream().anyMatch(row -> row.isLive() && binding.generation() <= row.floor());
-        return beat.thenApply(stored -> SlotStatus.of(
+        return beat.thenCombine(Futures.object(session.context(), EdgeDirectory.KEY), (stored, edges) -> SlotStatus.of(
                 binding,
                 roster,
                 member -> belowFloor
@@ -118,7 +121,7 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus st
                                 "it has just been added again, and " + member.box()
                                         + " has yet to raise the generation",
                                 null)
-                        : SlotStatus.ownedBy(member, stored.orElse(null))));
+                        : SlotStatus.ownedBy(member, stored.orElse(null), ReachReports.in(edges.orElse(null), roster))));
     }
 
     private static OperatorException notFound(String hostname, List<Row> tombstones) {

@@ -1,5 +1,6 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.link.ReachReports;
 import java.time.Duration;
 import java.util.List;
 import lamplighter.protocol.cluster.BoxState;
@@ -22,10 +23,10 @@ public record BoxReport(
         boolean drained,
         @Nullable Beat beat,
         Duration beatAge) {
-    static BoxReport of(String name, @Nullable Member member, Beats.@Nullable Stored stored, boolean drained) {
+    static BoxReport of(String name, @Nullable Member member, Beats.@Nullable Stored stored, boolean drained, ReachReports reach) {
         return stored == null
                 ? new BoxReport(name, "absent", drained, null, Duration.ZERO)
-                : new BoxReport(name, state(member, stored, drained), drained, stored.beat(), stored.age());
+                : new BoxReport(name, state(member, stored, drained, reach), drained, stored.beat(), stored.age());
     }
 
     /** The apps whose requests fail on this box. A box that has stopped has none. */
@@ -37,7 +38,7 @@ public record BoxReport(
                         .toList();
     }
 
-    private static String state(@Nullable Member member, Beats.Stored stored, boolean drained) {
+    private static String state(@Nullable Member member, Beats.Stored stored, boolean drained, ReachReports reach) {
         Beat beat = stored.beat();
         if (beat.verdict() != null) {
             return beat.state().text();
@@ -51,6 +52,7 @@ public record BoxReport(
         if (drained) {
             return beat.load().slots() == 0 ? "drained" : BoxState.DRAINING.text();
         }
-        return beat.state().text();
+        // A box says so itself only when some other box is better.
+        return (reach.complainants(member).isEmpty() ? beat.state() : BoxState.UNREACHABLE).text();
     }
 }

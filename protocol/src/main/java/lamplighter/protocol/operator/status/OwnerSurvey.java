@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.ReachReports;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -40,6 +42,7 @@ final class OwnerSurvey {
     private final SortedMap<Integer, SlotStatus> byBinding = new TreeMap<>();
     private final List<Integer> doubtful = new ArrayList<>();
     private Roster roster;
+    private ReachReports reach = ReachReports.NONE;
     private int moving;
 
     private OwnerSurvey(Session session, Roster roster, Progress progress) {
@@ -53,7 +56,11 @@ final class OwnerSurvey {
         var survey = new OwnerSurvey(session, session.rosters().roster(), progress);
         return Futures.list(session.context(), Beat.PREFIX)
                 .thenCompose(survey::readListed)
-                .thenApply(_ -> survey.compare());
+                .thenCompose(_ -> Futures.object(session.context(), EdgeDirectory.KEY))
+                .thenApply(edges -> {
+                    survey.reach = ReachReports.in(edges.orElse(null), survey.roster);
+                    return survey.compare();
+                });
     }
 
     /** Reads the bindings of up to that many doubtful slots. */
@@ -107,6 +114,10 @@ final class OwnerSurvey {
         return roster;
     }
 
+    ReachReports reach() {
+        return reach;
+    }
+
     int doubtful() {
         return doubtful.size();
     }
@@ -127,7 +138,7 @@ final class OwnerSurvey {
                         name,
                         members.get(name),
                         beats.get(name),
-                        roster.drained().contains(name)))
+                        roster.drained().contains(name), reach))
                 .toList();
     }
 
@@ -161,7 +172,7 @@ final class OwnerSurvey {
             if (stored != null
                     && stored.beat().incarnation().equals(member.incarnation())
                     && stored.beat().load().digest() == due.getOrDefault(member.number(), 0L)) {
-                byMatchingHeir.put(member.number(), SlotStatus.ownedBy(member, stored));
+                byMatchingHeir.put(member.number(), SlotStatus.ownedBy(member, stored, reach));
             }
         }
         doubtful.clear();
@@ -180,7 +191,7 @@ final class OwnerSurvey {
                         // One admitted since the beats were read has just beaten.
                         member -> member.admitted() > roster.epoch()
                                 ? new SlotStatus(member, "", null, List.of())
-                                : SlotStatus.ownedBy(member, beats.get(member.box()))))
+                                : SlotStatus.ownedBy(member, beats.get(member.box()), reach)))
                 .orElseGet(() -> SlotStatus.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
         byBinding.put(slot, standing);
         if (standing.server() == null || standing.server().number() != newer.heirNumber(slot)) {

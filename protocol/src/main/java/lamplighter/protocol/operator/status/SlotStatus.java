@@ -1,5 +1,6 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.link.ReachReports;
 import java.util.List;
 import java.util.function.Function;
 import lamplighter.protocol.membership.AppLoad;
@@ -41,7 +42,7 @@ public record SlotStatus(
     }
 
     /** Of a slot that this member owns. A beat of a later incarnation means that it is sealed, and about to leave. */
-    static SlotStatus ownedBy(Member member, Beats.@Nullable Stored stored) {
+    static SlotStatus ownedBy(Member member, Beats.@Nullable Stored stored, ReachReports reach) {
         String box = member.box();
         if (stored == null) {
             return dark("the beat of its owner " + box + " is missing or corrupt", null);
@@ -58,6 +59,9 @@ public record SlotStatus(
                     "its owner %s has not beaten for %s, and its lease of %s has run out"
                             .formatted(box, Spans.text(stored.age()), Spans.text(beat.lease())),
                     new StoreTime(stored.modified().epochMillis() + beat.leaseMillis()));
+        }
+        if (!reach.complainants(member).isEmpty()) {
+            return dark("its owner %s has its lease, but requests from %s do not reach it".formatted(box, String.join(", ", reach.complainants(member))), null);
         }
         return new SlotStatus(member, "", null, beat.load().apps());
     }

@@ -1,5 +1,6 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.link.ReachReports;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,6 +34,7 @@ public record Status(
         int movingSlots,
         int unreadSlots,
         List<Listing.Entry> examples,
+        ReachReports reach,
         StoreTime now) {
     /** Bindings read between two looks at whether a dark hostname has turned up. */
     private static final int ROUND = 512;
@@ -87,6 +89,7 @@ public record Status(
                         survey.moving(),
                         survey.doubtful(),
                         examples,
+                        survey.reach(),
                         session.rosters().storeNow()));
             });
         });

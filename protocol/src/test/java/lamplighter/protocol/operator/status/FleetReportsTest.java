@@ -1,5 +1,12 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.operator.status.BoxReport;
+import lamplighter.protocol.routing.Router;
+import lamplighter.protocol.routing.Links;
+import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.Link;
+import lamplighter.protocol.routing.NoProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -48,6 +55,33 @@ class FleetReportsTest {
                             .count())
                     .isLessThan(4000);
         }
+    }
+
+    @Test
+    void aBoxThatBeatsButThatNoEdgeReachesIsNotCalledHealthy() {
+        desk.add(Desk.numbered("a", 10));
+        desk.startBoxes("a");
+        Links refused = (_, listener) -> {
+            desk.context.scheduler().execute(listener::closed);
+            return new Link<>() {
+                @Override
+                public void send(ToBox message) {}
+
+                @Override
+                public void close() {}
+            };
+        };
+        var edge = bench.machine("edge");
+        new Router(edge.context(), new EdgeProfile("edge-1", "p", "key"), refused, new NoProxy()).start();
+        bench.runFor(Duration.ofSeconds(20));
+
+        assertThat(desk.status().darkHostnames()).isEqualTo(10);
+        assertThat(desk.status().boxes()).extracting(BoxReport::state).containsExactly("unreachable");
+        assertThat(desk.explain("a3.example").standing().whyDark()).contains("requests from edge-1 do not reach it");
+
+        edge.kill();
+        bench.runFor(Duration.ofSeconds(20));
+        assertThat(desk.status().allServed()).as("a dead edge's report has expired").isTrue();
     }
 
     @Test

@@ -1,0 +1,12 @@
+package lamplighter.protocol.routing;
+
+import lamplighter.protocol.roster.Member;
+
+/** For an edge that carries no requests. */
+public final class NoProxy implements Router.Upstreams {
+    @Override
+    public void recall(Member box) {}
+
+    @Override
+    public void abandon(Member box) {}
+}
