@@ -127,7 +127,7 @@ public final class Router implements Routing {
         return decide(hostname, true);
     }
 
-    /** As {@link #route}, but no heir is told that the slot is wanted. */
+    /** As {@link #route}, but no heir is told that the slot is wanted, and an owner that is only suspected is still named. */
     public Decision peek(String hostname) {
         return decide(hostname, false);
     }
@@ -135,7 +135,7 @@ public final class Router implements Routing {
     /** Where the slot's requests go now, or null if nowhere. Any thread may ask. */
     public @Nullable Holder holder(int slot) {
         Routes.Route route = routes.get(slot);
-        return route == null || damage() != null || obstacle(slot, route) != null
+        return route == null || damage() != null || obstacle(slot, route, false) != null
                 ? null
                 : new Holder(route.session().member, route.generation());
     }
@@ -158,7 +158,7 @@ public final class Router implements Routing {
             return new Decision.Hold(Refusal.MOVING); // It is between two apps (rule 10).
         }
         Routes.Route route = routes.get(row.slot());
-        Decision obstacle = obstacle(row.slot(), route);
+        Decision obstacle = obstacle(row.slot(), route, wanted);
         if (obstacle != null || route == null) {
             if (wanted) {
                 demand.note(row.slot());
@@ -269,8 +269,12 @@ public final class Router implements Routing {
         return reach.failingCount();
     }
 
-    /** Why the slot cannot be forwarded to, or null if it can. */
-    private @Nullable Decision obstacle(int slot, Routes.@Nullable Route route) {
+    /**
+     * Why the slot cannot be forwarded to, or null if it can.
+     *
+     * @param heedSuspicion false for a lookup, which names the owner for as long as its lease runs
+     */
+    private @Nullable Decision obstacle(int slot, Routes.@Nullable Route route, boolean heedSuspicion) {
         if (route == null) {
             Member heir = roster().heir(slot);
             BoxSession session = sessions.of(heir);
@@ -281,8 +285,9 @@ public final class Router implements Routing {
         if (!leaseRuns && !route.equals(routes.get(slot))) {
             return new Decision.Hold(Refusal.MOVING); // A word has changed both since the route was read.
         }
+        boolean suspected = heedSuspicion && route.session().silence.isSuspected();
         return switch (route.standing()) {
-            case HELD -> leaseRuns && !route.session().silence.isSuspected() ? null : silent(route.session());
+            case HELD -> leaseRuns && !suspected ? null : silent(route.session());
             case LEAVING -> leaseRuns ? new Decision.Hold(Refusal.MOVING) : silent(route.session());
             case RELEASED ->
                 context.elapsed(route.since(), HANDOVER)
