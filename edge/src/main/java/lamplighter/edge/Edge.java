@@ -88,6 +88,11 @@ final class Edge implements AutoCloseable {
         }
 
         @Override
+        public void closeIdle(Member box) {
+            relay.closeIdle(Proxy.upstream(box));
+        }
+
+        @Override
         public void abandon(Member box) {
             relay.abandon(Proxy.upstream(box));
         }

@@ -36,6 +36,7 @@ public final class HostedApps implements Apps {
     private final Map<Integer, SlotApps> appsBySlot = new ConcurrentHashMap<>();
 
     private volatile boolean halted;
+    private volatile boolean unreachable;
     private volatile List<AppLoad> load = List.of();
     private boolean surveying;
 
@@ -120,7 +121,12 @@ public final class HostedApps implements Apps {
 
     @Override
     public void awaitQuiet(Tenure tenure, boolean urgent, Consumer<Boolean> quiet) {
-        whileOpen(tenure, slotApps -> slotApps.awaitQuiet(urgent, quiet));
+        whileOpen(tenure, slotApps -> slotApps.awaitQuiet(urgent, unreachable, quiet));
+    }
+
+    @Override
+    public void setUnreachable(boolean value) {
+        unreachable = value;
     }
 
     @Override

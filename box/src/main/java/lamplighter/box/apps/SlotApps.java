@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import lamplighter.protocol.time.Spans;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 
 import java.time.Duration;
@@ -32,6 +33,8 @@ final class SlotApps {
 
     /** An app that has had no request for this long is forgotten once it sleeps, and its failures with it. */
     private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(10);
+
+    private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
 
     private final Tenure tenure;
     private final App.Factory factory;
@@ -102,10 +105,11 @@ final class SlotApps {
         });
     }
 
-    void awaitQuiet(boolean urgent, Consumer<Boolean> quiet) {
+    /** @param unreachable whether the box is, so that nearly every request that it waited for would have lost its client */
+    void awaitQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
         cancelQuiet();
         Runnable begin = () -> {
-            handover = newWait(_ -> true, urgent);
+            handover = newWait(_ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());
             handover.await(found -> {
                 if (!found) {
                     cancelQuiet();
@@ -114,7 +118,7 @@ final class SlotApps {
             });
         };
         Preparer preparer = factory.preparer();
-        if (preparer == null) {
+        if (preparer == null || unreachable) {
             begin.run();
         } else {
             headStart = scheduler.after(preparer.headStart(), begin);
@@ -135,7 +139,7 @@ final class SlotApps {
             done.run();
             return;
         }
-        QuietMoment wait = newWait(app::equals, true);
+        QuietMoment wait = newWait(app::equals, true, timeouts.drain());
         wait.await(_ -> cutOverdue(wait, app::equals, () -> {
             usage.app.restart(done);
             endWait(wait); // What was held now waits for the next run.
@@ -145,7 +149,7 @@ final class SlotApps {
     CompletableFuture<Void> retire() {
         leave();
         leaving = true;
-        cutOverdue(handover != null ? handover : newWait(_ -> true, true), _ -> true, () -> {});
+        cutOverdue(handover != null ? handover : newWait(_ -> true, true, timeouts.drain()), _ -> true, () -> {});
         apps.values().stream().filter(usage -> usage.requests.isEmpty()).forEach(usage -> usage.app.stop());
         review();
         return vacated;
@@ -194,8 +198,8 @@ final class SlotApps {
         return waits.stream().anyMatch(wait -> wait.holds(request));
     }
 
-    private QuietMoment newWait(Predicate<String> concerns, boolean urgent) {
-        var wait = new QuietMoment(this, concerns, urgent, timeouts.drain(), scheduler);
+    private QuietMoment newWait(Predicate<String> concerns, boolean urgent, Duration drain) {
+        var wait = new QuietMoment(this, concerns, urgent, drain, scheduler);
         waits.add(wait);
         return wait;
     }

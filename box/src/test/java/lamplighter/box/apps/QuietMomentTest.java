@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static lamplighter.box.Eventually.eventually;
@@ -42,6 +43,19 @@ class QuietMomentTest {
         retire().get();
         assertThat(poll.get().body()).isEqualTo("news");
         assertThat(refusal(nextPoll)).isEqualTo("moving");
+    }
+
+    @Test
+    void aBoxThatEdgesCannotReachWaitsForNoLongRequest() throws Exception {
+        bench.drainTimeout = Duration.ofHours(1);
+        var poll = bench.open().send("GET", "chat", "/poll");
+        bench.nextOpen();
+        bench.apps.setUnreachable(true);
+
+        assertThat(awaitQuiet(true).get()).isTrue();
+        retire().get();
+
+        assertThat(poll.get().statusCode()).isEqualTo(504);
     }
 
     @Test

@@ -1,5 +1,8 @@
 package lamplighter.edge.proxy;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -64,6 +67,7 @@ class ProxyTest implements Routing {
     private final Set<String> heardFrom = ConcurrentHashMap.newKeySet();
     private final Set<String> undialled = ConcurrentHashMap.newKeySet();
     private volatile Settings settings = Settings.DEFAULT;
+    private Limits limits = Limits.BOX;
     private Relay relay;
     private HeldRequests held;
     private InetSocketAddress edge;
@@ -87,7 +91,7 @@ class ProxyTest implements Routing {
 
     @Override
     public HeldRequests.Account account(String hostname, Refusal reason) {
-        return new HeldRequests.Account("shop", "box");
+        return new HeldRequests.Account("shop", reason == Refusal.BUCKET_AWAY ? null : "box");
     }
 
     @Override
@@ -108,7 +112,7 @@ class ProxyTest implements Routing {
 
     private void start(int seats, Duration patience) throws IOException {
         held = new HeldRequests(seats, patience);
-        relay = Relay.toBoxes(group, Limits.BOX, KEY, new Proxy(this, TrustedProxies.NONE, held, metrics));
+        relay = Relay.toBoxes(group, limits, KEY, new Proxy(this, TrustedProxies.NONE, held, metrics));
         edge = relay.listen(ANY_PORT);
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
@@ -252,6 +256,25 @@ class ProxyTest implements Routing {
         decision = afterwards;
         relay.abandon(Proxy.upstream(doomed.owner()));
         return reply.get(30, SECONDS);
+    }
+
+    @Test
+    void moreRequestsThanAnAppsShareAreHeldThroughAnOutageAndAllServed() throws Exception {
+        Limits box = Limits.BOX;
+        limits = new Limits(
+                100, box.sockets(), box.headerBytes(), box.bodyBytes(), box.head(), box.idle(), box.stall(), box.reply(), box.quiet(), box.upstreamIdle());
+        start(100, Duration.ofMinutes(1));
+        decision = new Decision.Hold(Refusal.BUCKET_AWAY);
+        var replies = Stream.generate(this::post).limit(90).toList();
+        var wakes = new ArrayList<Runnable>();
+        while (wakes.size() < replies.size()) {
+            wakes.add(requireNonNull(waiters.poll(30, SECONDS)));
+        }
+
+        decision = box("b", 1, this::serve);
+        wakes.forEach(Runnable::run);
+
+        assertThat(replies).allMatch(reply -> reply.join().statusCode() == 200);
     }
 
     @Test

@@ -28,6 +28,9 @@ public interface Apps {
     /** The lease runs again, and nothing was lost. */
     void thaw();
 
+    /** While edges cannot reach the box, its apps are dark, so a handover waits neither for long requests nor for the heir. */
+    default void setUnreachable(boolean unreachable) {}
+
     /**
      * Goes on serving until the tenure could close with no request cut and none kept waiting for long, and answers true.
      * If that takes too long, an urgent wait cuts what it must, and any other answers false. It replaces an earlier wait.

@@ -45,6 +45,9 @@ final class BoxSession {
         /** The box answers again, or its lease runs again. */
         void revived();
 
+        /** The link is being replaced, because it was silent while a new connection worked. */
+        void linkWentDead(BoxSession session);
+
         /** The box's lease is over as far as this edge knows, and it has stopped answering. */
         void lost(BoxSession session);
     }
@@ -233,6 +236,7 @@ final class BoxSession {
             // Only this link is dead. The trial is not kept in its place: its first word may be older than the link's
             // last.
             connection.drop();
+            listener.linkWentDead(this);
         }
     }
 

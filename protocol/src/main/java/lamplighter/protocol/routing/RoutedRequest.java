@@ -121,6 +121,9 @@ public abstract class RoutedRequest {
                 if (droppedBy != null
                         && route.owner().incarnation().equals(droppedBy.owner().incarnation())) {
                     awaitSuspicion(route);
+                } else if (place != null && !chargeConnection(route.owner().incarnation(), route.app())) {
+                    // After an outage an app may have more requests held than its share. They go in turn.
+                    hold(route, Refusal.OVERLOADED, held.timeout(), nextPause());
                 } else {
                     stopWaiting();
                     knewOwner = true;
@@ -156,12 +159,16 @@ public abstract class RoutedRequest {
     private void routeAgain(Refusal reason, Duration timeout) {
         Decision decision = routing.route(hostname);
         if (decision.equals(tried)) {
-            Duration thisPause = pause;
-            pause = Spans.min(pause.multipliedBy(2), LONGEST_PAUSE);
-            hold(decision, reason, timeout, thisPause);
+            hold(decision, reason, timeout, nextPause());
         } else {
             act(decision);
         }
+    }
+
+    private Duration nextPause() {
+        Duration next = pause;
+        pause = Spans.min(pause.multipliedBy(2), LONGEST_PAUSE);
+        return next;
     }
 
     /**

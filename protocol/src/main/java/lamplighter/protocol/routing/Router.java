@@ -42,6 +42,9 @@ public final class Router implements Routing {
         /** The box is suspected. Requests that have not been sent to it yet are to be routed again. */
         void recall(Member box);
 
+        /** The link went dead while the box took new connections, as when a firewall restarts. Idle ones are likely dead too. */
+        void closeIdle(Member box);
+
         /** The box is gone, or cannot be heard and has no lease that this edge knows of. Its connections are to close. */
         void abandon(Member box);
     }
@@ -428,6 +431,11 @@ public final class Router implements Routing {
         @Override
         public Optional<ToBox.Withdrawal> revoke(ToEdge.Revocation revocation) {
             return witness.revoke(revocation);
+        }
+
+        @Override
+        public void linkWentDead(BoxSession session) {
+            upstreams.closeIdle(session.member);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package lamplighter.transport.http;
 
+import java.util.Set;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
@@ -275,8 +276,8 @@ public final class Exchange {
         observer.lost(this, why);
     }
 
-    void recall(Upstream suspect) {
-        if (attempt != null && attempt.isUnsent() && attempt.upstream().equals(suspect)) {
+    void recall(Set<Upstream> suspects) {
+        if (attempt != null && attempt.isUnsent() && suspects.contains(attempt.upstream())) {
             attempt.cancel();
             attempt = null;
             observer.recalled(this);
@@ -287,8 +288,8 @@ public final class Exchange {
         fail(BAD_GATEWAY, "The app may have seen the request, but " + why + ".");
     }
 
-    void abandon(Upstream gone) {
-        if (attempt != null && attempt.upstream().equals(gone)) {
+    void abandon(Set<Upstream> gone) {
+        if (attempt != null && gone.contains(attempt.upstream())) {
             attempt.fail("it is no longer served there");
         }
     }

@@ -1,5 +1,8 @@
 package lamplighter.transport.http;
 
+import java.util.function.BiConsumer;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -39,6 +42,8 @@ final class Loop {
     private final Set<Inbound> inbounds = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final Future<?> sweeper;
+    private final Queue<Upstream> abandoned = new ConcurrentLinkedQueue<>();
+    private final Queue<Upstream> recalled = new ConcurrentLinkedQueue<>();
     private boolean draining;
 
     Loop(EventLoop eventLoop, Limits limits, Descriptors descriptors, Handler handler, @Nullable MutualTls toBoxes) {
@@ -96,14 +101,30 @@ final class Loop {
     }
 
     void abandon(Upstream upstream) {
-        eventLoop.execute(() -> {
-            pool.closeAll(upstream);
-            exchanges().forEach(exchange -> exchange.abandon(upstream));
-        });
+        closeIdle(upstream);
+        tellExchanges(abandoned, upstream, Exchange::abandon);
     }
 
     void recall(Upstream upstream) {
-        eventLoop.execute(() -> exchanges().forEach(exchange -> exchange.recall(upstream)));
+        tellExchanges(recalled, upstream, Exchange::recall);
+    }
+
+    void closeIdle(Upstream upstream) {
+        eventLoop.execute(() -> pool.closeAll(upstream));
+    }
+
+    /** A site's boxes go together, and one pass over the connections serves all that have been named by then. */
+    private void tellExchanges(Queue<Upstream> named, Upstream upstream, BiConsumer<Exchange, Set<Upstream>> action) {
+        named.add(upstream);
+        eventLoop.execute(() -> {
+            var upstreams = new HashSet<Upstream>();
+            for (Upstream next = named.poll(); next != null; next = named.poll()) {
+                upstreams.add(next);
+            }
+            if (!upstreams.isEmpty()) {
+                exchanges().forEach(exchange -> action.accept(exchange, upstreams));
+            }
+        });
     }
 
     private List<Exchange> exchanges() {

@@ -109,6 +109,11 @@ public final class Relay implements AutoCloseable {
         loops.values().forEach(loop -> loop.recall(upstream));
     }
 
+    /** Closes the connections to the upstream that carry no request. */
+    public void closeIdle(Upstream upstream) {
+        loops.values().forEach(loop -> loop.closeIdle(upstream));
+    }
+
     /** Open incoming connections. */
     public int connections() {
         return descriptors.incoming();
