@@ -1,6 +1,5 @@
 package lamplighter.box.apps;
 
-import lamplighter.protocol.time.Spans;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 
 import java.time.Duration;
@@ -19,6 +18,7 @@ import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
+import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,8 @@ final class SlotApps {
     void awaitQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
         cancelQuiet();
         Runnable begin = () -> {
-            handover = newWait(_ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());
+            handover = newWait(
+                    _ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());
             handover.await(found -> {
                 if (!found) {
                     cancelQuiet();

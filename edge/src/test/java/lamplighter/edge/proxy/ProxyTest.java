@@ -1,10 +1,8 @@
 package lamplighter.edge.proxy;
 
-import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +23,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -33,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import lamplighter.node.HostPort;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Profile;
@@ -262,7 +262,16 @@ class ProxyTest implements Routing {
     void moreRequestsThanAnAppsShareAreHeldThroughAnOutageAndAllServed() throws Exception {
         Limits box = Limits.BOX;
         limits = new Limits(
-                100, box.sockets(), box.headerBytes(), box.bodyBytes(), box.head(), box.idle(), box.stall(), box.reply(), box.quiet(), box.upstreamIdle());
+                100,
+                box.sockets(),
+                box.headerBytes(),
+                box.bodyBytes(),
+                box.head(),
+                box.idle(),
+                box.stall(),
+                box.reply(),
+                box.quiet(),
+                box.upstreamIdle());
         start(100, Duration.ofMinutes(1));
         decision = new Decision.Hold(Refusal.BUCKET_AWAY);
         var replies = Stream.generate(this::post).limit(90).toList();

@@ -1,7 +1,5 @@
 package lamplighter.protocol.link;
 
-import org.jspecify.annotations.Nullable;
-import lamplighter.protocol.bucket.GetResult;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -14,9 +12,11 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which boxes the edges cannot reach, and whose fault that is (rule 15). Edges, boxes and {@code status} all draw the
@@ -96,7 +96,9 @@ public final class ReachReports {
 
     /** The reports in the directory of edges, as it was read. */
     public static ReachReports in(GetResult.@Nullable Found directory, Roster roster) {
-        return directory == null ? NONE : new ReachReports(EdgeDirectory.Listing.in(directory).reports(), directory.now(), roster);
+        return directory == null
+                ? NONE
+                : new ReachReports(EdgeDirectory.Listing.in(directory).reports(), directory.now(), roster);
     }
 
     /** The edges that have a current report. */

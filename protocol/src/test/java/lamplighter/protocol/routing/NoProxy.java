@@ -8,8 +8,8 @@ public final class NoProxy implements Router.Upstreams {
     public void recall(Member box) {}
 
     @Override
-public void closeIdle(Member box) {}
+    public void closeIdle(Member box) {}
 
-@Override
-public void abandon(Member box) {}
+    @Override
+    public void abandon(Member box) {}
 }

@@ -120,10 +120,10 @@ public final class EdgeMachine extends Machine {
         }
 
         @Override
-public void closeIdle(Member box) {}
+        public void closeIdle(Member box) {}
 
-@Override
-public void abandon(Member box) {
+        @Override
+        public void abandon(Member box) {
             later(box, SimulatedRequest::disconnect);
         }
 

@@ -32,7 +32,14 @@ class PartialLossTest extends Incident {
     private long claimsBefore;
 
     @ParameterizedTest
-    @CsvSource({"BOTH_WAYS, 3", "TO_THE_BOX, 3", "TO_THE_EDGE, 3", "NEW_CONNECTIONS, 3", "BOTH_WAYS, 1", "NEW_CONNECTIONS, 1"})
+    @CsvSource({
+        "BOTH_WAYS, 3",
+        "TO_THE_BOX, 3",
+        "TO_THE_EDGE, 3",
+        "NEW_CONNECTIONS, 3",
+        "BOTH_WAYS, 1",
+        "NEW_CONNECTIONS, 1"
+    })
     void aBoxHandsItsSlotsOverLongBeforeALeaseAndLaterTakesItsShareAgain(Loss loss, int edgesCut) {
         openWithTraffic(3);
         BoxMachine box = owner();
@@ -45,7 +52,7 @@ class PartialLossTest extends Incident {
         assertThat(claims()).isEqualTo(held);
         assertThat(fleet.edges()).allMatch(EdgeMachine::isReady);
 
-        runFor(CUT.toSeconds());
+        fleet.runFor(CUT);
         runUntil(() -> serves(box));
         assertThat(count(Event.SEALED)).isZero();
     }
@@ -55,7 +62,8 @@ class PartialLossTest extends Incident {
     void aWholePoolIsEmptiedAndNoneOfItInherits(Loss loss) {
         openWithTraffic(3);
         List<BoxMachine> pool = poolOf(wardens().getFirst());
-        int held = pool.stream().mapToInt(box -> box.agent().wouldServe().size()).sum();
+        int held =
+                pool.stream().mapToInt(box -> box.agent().wouldServe().size()).sum();
         lose(loss, fleet.edges(), pool);
 
         assertThat(runUntil(() -> pool.stream().noneMatch(this::serves))).isLessThan(8);
@@ -86,7 +94,8 @@ class PartialLossTest extends Incident {
         openWithTraffic(2);
         lose(loss, fleet.edges(), fleet.boxes());
 
-        assertThat(fleet.runUntil(() -> !fleet.edges().stream().allMatch(EdgeMachine::isReady), CUT)).isFalse();
+        assertThat(fleet.runUntil(() -> !fleet.edges().stream().allMatch(EdgeMachine::isReady), CUT))
+                .isFalse();
         assertThat(claims()).isZero();
     }
 
@@ -142,7 +151,9 @@ class PartialLossTest extends Incident {
     }
 
     private List<BoxMachine> poolOf(BoxMachine one) {
-        return fleet.boxes().stream().filter(box -> box.pool().equals(one.pool())).toList();
+        return fleet.boxes().stream()
+                .filter(box -> box.pool().equals(one.pool()))
+                .toList();
     }
 
     private static void lose(Loss loss, List<EdgeMachine> edges, List<BoxMachine> boxes) {

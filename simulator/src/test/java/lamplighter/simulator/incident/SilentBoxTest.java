@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What visitors get while a box is silent. */
 class SilentBoxTest extends Incident {
-    private static final Settings UNNOTICED = Settings.DEFAULT.withOrphanWaitMillis(15_000).withRetryReads(true);
+    private static final Settings UNNOTICED =
+            Settings.DEFAULT.withOrphanWaitMillis(15_000).withRetryReads(true);
     private static final double GAP = 0.05;
 
     @Test
@@ -30,7 +31,11 @@ class SilentBoxTest extends Incident {
 
         assertThat(answers.subList((int) (0.5 / GAP), answers.size())).noneMatch(Answer.Failed.class::isInstance);
         assertThat(answers.subList((int) (0.5 / GAP), (int) (5 / GAP))).allMatch(Answer.Served.class::isInstance);
-        assertThat(answers).filteredOn(Answer.Refused.class::isInstance).isNotEmpty().hasSizeLessThan(15).containsOnly(new Answer.Refused(Refusal.NO_OWNER));
+        assertThat(answers)
+                .filteredOn(Answer.Refused.class::isInstance)
+                .isNotEmpty()
+                .hasSizeLessThan(15)
+                .containsOnly(new Answer.Refused(Refusal.NO_OWNER));
     }
 
     @ParameterizedTest

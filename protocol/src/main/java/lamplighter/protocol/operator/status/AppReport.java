@@ -1,8 +1,5 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.calls.Futures;
-import lamplighter.protocol.link.EdgeDirectory;
-import lamplighter.protocol.link.ReachReports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
@@ -13,10 +10,13 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.operator.Beats;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
@@ -113,15 +113,18 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus st
         var beat =
                 owner == null ? completedFuture(Optional.<Beats.Stored>empty()) : new Beats(session).read(owner.box());
         boolean belowFloor = rows.stream().anyMatch(row -> row.isLive() && binding.generation() <= row.floor());
-        return beat.thenCombine(Futures.object(session.context(), EdgeDirectory.KEY), (stored, edges) -> SlotStatus.of(
-                binding,
-                roster,
-                member -> belowFloor
-                        ? SlotStatus.dark(
-                                "it has just been added again, and " + member.box()
-                                        + " has yet to raise the generation",
-                                null)
-                        : SlotStatus.ownedBy(member, stored.orElse(null), ReachReports.in(edges.orElse(null), roster))));
+        return beat.thenCombine(
+                Futures.object(session.context(), EdgeDirectory.KEY),
+                (stored, edges) -> SlotStatus.of(
+                        binding,
+                        roster,
+                        member -> belowFloor
+                                ? SlotStatus.dark(
+                                        "it has just been added again, and " + member.box()
+                                                + " has yet to raise the generation",
+                                        null)
+                                : SlotStatus.ownedBy(
+                                        member, stored.orElse(null), ReachReports.in(edges.orElse(null), roster))));
     }
 
     private static OperatorException notFound(String hostname, List<Row> tombstones) {

@@ -1,9 +1,9 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.link.ReachReports;
 import java.time.Duration;
 import java.util.List;
 import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Beats;
@@ -23,7 +23,8 @@ public record BoxReport(
         boolean drained,
         @Nullable Beat beat,
         Duration beatAge) {
-    static BoxReport of(String name, @Nullable Member member, Beats.@Nullable Stored stored, boolean drained, ReachReports reach) {
+    static BoxReport of(
+            String name, @Nullable Member member, Beats.@Nullable Stored stored, boolean drained, ReachReports reach) {
         return stored == null
                 ? new BoxReport(name, "absent", drained, null, Duration.ZERO)
                 : new BoxReport(name, state(member, stored, drained, reach), drained, stored.beat(), stored.age());

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.link.EdgeDirectory;
-import lamplighter.protocol.link.ReachReports;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,6 +15,8 @@ import java.util.stream.IntStream;
 import lamplighter.protocol.bucket.ListResult;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.link.EdgeDirectory;
+import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Beats;
 import lamplighter.protocol.operator.Progress;
@@ -138,7 +138,8 @@ final class OwnerSurvey {
                         name,
                         members.get(name),
                         beats.get(name),
-                        roster.drained().contains(name), reach))
+                        roster.drained().contains(name),
+                        reach))
                 .toList();
     }
 

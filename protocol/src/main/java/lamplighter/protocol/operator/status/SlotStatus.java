@@ -1,8 +1,8 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.link.ReachReports;
 import java.util.List;
 import java.util.function.Function;
+import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Beats;
@@ -61,7 +61,10 @@ public record SlotStatus(
                     new StoreTime(stored.modified().epochMillis() + beat.leaseMillis()));
         }
         if (!reach.complainants(member).isEmpty()) {
-            return dark("its owner %s has its lease, but requests from %s do not reach it".formatted(box, String.join(", ", reach.complainants(member))), null);
+            return dark(
+                    "its owner %s has its lease, but requests from %s do not reach it"
+                            .formatted(box, String.join(", ", reach.complainants(member))),
+                    null);
         }
         return new SlotStatus(member, "", null, beat.load().apps());
     }

@@ -1,6 +1,5 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.link.ReachReports;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +12,7 @@ import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.roster.Roster;

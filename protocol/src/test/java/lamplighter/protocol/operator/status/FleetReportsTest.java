@@ -1,12 +1,5 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.operator.status.BoxReport;
-import lamplighter.protocol.routing.Router;
-import lamplighter.protocol.routing.Links;
-import lamplighter.protocol.link.EdgeProfile;
-import lamplighter.protocol.link.ToBox;
-import lamplighter.protocol.link.Link;
-import lamplighter.protocol.routing.NoProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -15,9 +8,15 @@ import java.util.SplittableRandom;
 import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Desk;
+import lamplighter.protocol.link.EdgeProfile;
+import lamplighter.protocol.link.Link;
+import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.routing.Links;
+import lamplighter.protocol.routing.NoProxy;
+import lamplighter.protocol.routing.Router;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -81,7 +80,9 @@ class FleetReportsTest {
 
         edge.kill();
         bench.runFor(Duration.ofSeconds(20));
-        assertThat(desk.status().allServed()).as("a dead edge's report has expired").isTrue();
+        assertThat(desk.status().allServed())
+                .as("a dead edge's report has expired")
+                .isTrue();
     }
 
     @Test
