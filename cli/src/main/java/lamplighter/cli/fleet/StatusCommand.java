@@ -99,7 +99,15 @@ public final class StatusCommand extends ReportingCommand {
                     "boxes may be serving, cut off with their witnesses. Once you know that they are off: lamplighter confirm-down "
                             + String.join(" ", unconfirmed(roster)));
         }
-        status.reach().edgesAtFault().forEach(edge -> summary.row("Unready", "%s cannot reach %s boxes, which other edges reach".formatted(edge, Words.number(status.reach().unreachedBy(edge).size()))));
+        status.reach()
+                .edgesAtFault()
+                .forEach(edge -> summary.row(
+                        "Unready",
+                        "%s cannot reach %s boxes, which other edges reach"
+                                .formatted(
+                                        edge,
+                                        Words.number(
+                                                status.reach().unreachedBy(edge).size()))));
         status.examples()
                 .forEach(dark -> summary.row(
                         "Dark", dark.row().hostname() + ": " + dark.standing().whyDark()));

@@ -134,15 +134,13 @@ final class EdgeSessions {
         @Override
         public void pingOne() {
             if (heardLast != null && sessions.contains(heardLast)) {
-                heardLast.link.send(new ToEdge.Ping());
+                heardLast.ping();
             }
         }
 
         @Override
         public void pingAll() {
-            sessions.stream()
-                    .filter(session -> session.hint != 0)
-                    .forEach(session -> session.link.send(new ToEdge.Ping()));
+            sessions.stream().filter(session -> session.hint != 0).forEach(Session::ping);
         }
 
         @Override
@@ -171,6 +169,7 @@ final class EdgeSessions {
         long hint;
         LocalTick hintAt = context.now();
         boolean owed;
+        boolean pinged;
 
         Session(Link<ToEdge> link) {
             this.link = link;
@@ -193,6 +192,14 @@ final class EdgeSessions {
             return context.elapsed(hintAt, EDGE_SILENT);
         }
 
+        /** Once, until it answers: a slow edge must not be buried in pings. */
+        void ping() {
+            if (!pinged) {
+                pinged = true;
+                link.send(new ToEdge.Ping());
+            }
+        }
+
         void hangUp() {
             sessions.remove(this);
             link.close();
@@ -211,6 +218,7 @@ final class EdgeSessions {
                     hintAt = context.now();
                     owed = true;
                     flush.request();
+                    pinged = false;
                     heardLast = this;
                     rollCall.heard(hello.edgeName(), asked.reach());
                 }

@@ -148,6 +148,7 @@ final class Incarnation {
     }
 
     void start() {
+        apps.setUnreachable(false);
         apps.leaseExtended(id, LocalTick.LONG_AGO); // The guard can seal it from its first beat on.
         beatWriter.beatSoon();
     }
@@ -367,6 +368,7 @@ final class Incarnation {
         @Override
         public void reachChanged() {
             beatWriter.beatSoon();
+            apps.setUnreachable(isUnreachable());
             agent.expectNewHeirs();
         }
 

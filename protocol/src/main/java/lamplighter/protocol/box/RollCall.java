@@ -49,6 +49,7 @@ final class RollCall {
     private static final Duration ALL_ANSWER = Duration.ofMillis(400);
     private static final Duration FIRST_READ_GAP = Duration.ofMillis(190);
     private static final Duration LONGEST_READ_GAP = Duration.ofSeconds(30);
+    private static final Duration CALM = Duration.ofSeconds(10);
     /** Edges call a new box only once it is in the roster, and a whole fleet may be starting. */
     private static final Duration FIRST_CALL_WITHIN = Duration.ofSeconds(12);
 
@@ -62,6 +63,7 @@ final class RollCall {
     /** Until then, the silence of the edges means nothing. */
     private LocalTick quietUntil;
 
+    private boolean everHeard;
     private boolean calling;
     private boolean blamed;
     private boolean reading;
@@ -90,8 +92,12 @@ final class RollCall {
         }
         blamed |= reach != null && reach.blamed();
         if (!calling) {
-            nextRead = LocalTick.LONG_AGO;
-            readGap = FIRST_READ_GAP;
+            // Edges that are only slow keep ending roll calls, which must not each begin with a burst of reads.
+            if (!everHeard || context.elapsed(nextRead, CALM)) {
+                nextRead = LocalTick.LONG_AGO;
+                readGap = FIRST_READ_GAP;
+            }
+            everHeard = true;
             if (blamed) {
                 callAll();
             }
@@ -130,6 +136,7 @@ final class RollCall {
         answered = Set.copyOf(reaching);
         if (!blamed && !isQuiet()) {
             calling = false;
+            nextRead = nextRead.orEarlier(context.now().plus(CALM.dividedBy(2)));
             reports = ReachReports.NONE;
             listen();
         } else {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.link.Link;
@@ -57,6 +58,8 @@ final class BoxSession {
     /** A link that leaves a hint unanswered for this long is given up, once the last word has run out. */
     private static final Duration UNANSWERED = Duration.ofSeconds(3);
 
+    private static final Duration TRIAL_TIMEOUT = Duration.ofMillis(1500);
+    private static final Duration TRIAL_GAP = Duration.ofSeconds(2);
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
 
@@ -66,6 +69,7 @@ final class BoxSession {
     private final Scope scope;
     private final Context context;
     private final Links links;
+    private final ProbePacer pacer;
     private final ToBox.Hello hello;
     private final Listener listener;
 
@@ -80,17 +84,19 @@ final class BoxSession {
     private final Set<Integer> wanted = new TreeSet<>();
     private boolean hintQueued;
 
+    private boolean dialsInDoubt;
     private boolean dialling;
     private LocalTick nextTrial = LocalTick.LONG_AGO;
     private boolean lastDialFailed;
     private LocalTick dialSucceededAt = LocalTick.LONG_AGO;
 
-    BoxSession(Context outer, Member member, Links links, ToBox.Hello hello, Listener listener) {
+    BoxSession(Context outer, Member member, Links links, ProbePacer pacer, ToBox.Hello hello, Listener listener) {
         this.outer = outer;
         scope = new Scope(outer);
         context = scope.context();
         this.member = member;
         this.links = links;
+        this.pacer = pacer;
         this.hello = hello;
         this.listener = listener;
         epoch = member.admitted();
@@ -132,30 +138,29 @@ final class BoxSession {
         }
     }
 
-    /**
-     * Called every {@link SilenceDetector#TICK}.
-     *
-     * @param pingEvery after how many ticks with no sign of life a box that has traffic is pinged
-     * @return whether it has traffic
-     */
-    boolean tick(LocalTick now, int pingEvery) {
+    /** Called every {@link SilenceDetector#TICK}. */
+    void tick(LocalTick now) {
         if (!started) {
-            return false;
+            return;
         }
         boolean wasSuspected = silence.isSuspected();
-        silence.tick();
+        silence.tick(pacer.extraPatience());
         if (silence.isSuspected() && !wasSuspected) {
             listener.suspected(this);
         } else if (wasSuspected && !silence.isSuspected()) {
             listener.revived();
         }
-        if (silence.needsPing(pingEvery) || !now.isBefore(nextAsk)) {
+        if (silence.needsPing(pacer.pingEvery()) || !now.isBefore(nextAsk)) {
             ping();
         }
-        if (isFailing()) {
-            tryDial();
+        if ((dialsInDoubt || isFailing())
+                && !dialling
+                && isLinked()
+                && !now.isBefore(nextTrial)
+                && pacer.mayStartTrial()) {
+            nextTrial = now.plus(context.jitter(TRIAL_GAP));
+            tryDial(pacer::trialEnded);
         }
-        return silence.hasTraffic();
     }
 
     /** Asks for a sign of life, unless one is awaited already. */
@@ -165,11 +170,15 @@ final class BoxSession {
         }
     }
 
+    /** A connection for requests has failed. A trial follows in its turn. */
+    void doubtDials() {
+        dialsInDoubt = true;
+    }
+
     /** Finds out whether the box takes new connections. Without a link, the attempts to make one show that. */
-    void tryDial() {
-        if (isLinked() && !dialling && !context.now().isBefore(nextTrial)) {
-            dialling = true;
-            TrialDial.start(outer.scheduler(), scope, links, member, hello, this::trialEnded);
+    void sampleDial() {
+        if (isLinked() && !dialling) {
+            tryDial(() -> {});
         }
     }
 
@@ -228,10 +237,25 @@ final class BoxSession {
         connection.hint();
     }
 
+    private void tryDial(Runnable ended) {
+        dialling = true;
+        Consumer<Boolean> outcome = scope.whileOpen(this::trialEnded);
+        TrialDial.start(
+                outer.scheduler(),
+                links,
+                member,
+                hello,
+                TRIAL_TIMEOUT.plus(SilenceDetector.TICK.multipliedBy(pacer.extraPatience())),
+                succeeded -> {
+                    ended.run();
+                    outcome.accept(succeeded);
+                });
+    }
+
     private void trialEnded(boolean succeeded) {
         dialling = false;
+        dialsInDoubt = false;
         noteDial(succeeded);
-        nextTrial = context.now().plus(context.jitter(succeeded ? FIRST_RETRY : LONGEST_RETRY.dividedBy(2)));
         if (succeeded && connection != null && isLinked() && silence.isLasting()) {
             // Only this link is dead. The trial is not kept in its place: its first word may be older than the link's
             // last.
@@ -329,6 +353,9 @@ final class BoxSession {
                 answered = word.hint();
                 hintsSent.headMap(answered).clear();
                 silence.answered(first ? null : now.since(asked));
+                if (!first) {
+                    pacer.answered(now.since(asked));
+                }
             }
             if (!wasUsable && !silence.isSuspected() && now.isBefore(until)) {
                 listener.revived();

@@ -7,9 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
-import java.util.function.Function;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.placement.Wardens;
@@ -26,22 +26,17 @@ final class BoxSessions {
      */
     private static final double SHARE_OF_SPARE = 0.7;
 
-    /** A box that has traffic, and has answered none of it for this many ticks, is pinged. */
-    private static final int PING_EVERY = 3;
-    /** Beyond this, pings are spread out. Only a fleet whose leases are longer has that many boxes. */
-    private static final int MOST_PINGS_PER_TICK = 300;
-
-    private final Function<Member, BoxSession> sessionFor;
+    private final BiFunction<Member, ProbePacer, BoxSession> sessionFor;
     private final Consumer<BoxSession> left;
     private final Map<Integer, BoxSession> sessions = new ConcurrentHashMap<>();
     private final RateLimitedQueue<BoxSession> unstarted;
     private final RateLimitedQueue<BoxSession> untold;
+    private final ProbePacer pacer = new ProbePacer();
     private final Wardens wardens = new Wardens();
     private Roster roster = Roster.EMPTY;
     private boolean callsAll;
-    private int withTraffic;
 
-    BoxSessions(Context context, Function<Member, BoxSession> sessionFor, Consumer<BoxSession> left) {
+    BoxSessions(Context context, BiFunction<Member, ProbePacer, BoxSession> sessionFor, Consumer<BoxSession> left) {
         this.sessionFor = sessionFor;
         this.left = left;
         DoubleSupplier rate = () -> SHARE_OF_SPARE * roster.timings().spareRate();
@@ -68,11 +63,12 @@ final class BoxSessions {
     }
 
     void tick(LocalTick now) {
-        int pingEvery = Math.max(PING_EVERY, Math.ceilDiv(withTraffic, MOST_PINGS_PER_TICK));
-        withTraffic = 0;
+        int withTraffic = 0;
         for (BoxSession session : sessions.values()) {
-            withTraffic += session.tick(now, pingEvery) ? 1 : 0;
+            session.tick(now);
+            withTraffic += session.silence.hasTraffic() ? 1 : 0;
         }
+        pacer.boxesWithTraffic(withTraffic);
     }
 
     void follow(Roster next) {
@@ -87,7 +83,7 @@ final class BoxSessions {
         }
         for (Member member : next.members()) {
             if (!sessions.containsKey(member.number())) {
-                BoxSession session = sessionFor.apply(member);
+                BoxSession session = sessionFor.apply(member, pacer);
                 sessions.put(member.number(), session);
                 if (callsAll) {
                     unstarted.add(session);

@@ -42,6 +42,10 @@ final class ReachReporter {
     /** If no box has taken a new connection by then, the edge reaches none. */
     private static final Duration LONGEST_SURVEY = Duration.ofSeconds(2);
 
+    private static final Duration PING_ALL_GAP = Duration.ofSeconds(2);
+    /** An edge at fault gets its boxes back one by one within this time. The last few must not be blamed meanwhile. */
+    private static final Duration RECOVERY = Duration.ofSeconds(5);
+
     private static final int SAMPLES_PER_POOL = 2;
     /** More opinions would only contend for the one object. */
     private static final int MOST_REPORTS = 8;
@@ -67,6 +71,8 @@ final class ReachReporter {
     private @Nullable List<Integer> unreached;
     private long floor;
     private LocalTick surveyedAt = LocalTick.LONG_AGO;
+    private LocalTick allPingedAt = LocalTick.LONG_AGO;
+    private LocalTick recoveredAt = LocalTick.LONG_AGO;
     private LocalTick lastBlameless;
     private volatile boolean atFault;
     private volatile int failingCount;
@@ -133,10 +139,12 @@ final class ReachReporter {
     }
 
     private void beginSurvey(boolean ofAll) {
+        boolean pingsAll = ofAll && context.elapsed(allPingedAt, PING_ALL_GAP);
+        allPingedAt = pingsAll ? context.now() : allPingedAt;
         var candidates = new ArrayList<BoxSession>();
         for (BoxSession session : sessions.all()) {
             boolean inQuestion = examined.contains(session.member.number());
-            if (ofAll || inQuestion) {
+            if (pingsAll || inQuestion) {
                 session.ping();
             }
             if (!session.isDoubtful()) {
@@ -150,7 +158,7 @@ final class ReachReporter {
                 .toList();
         for (BoxSession sample : samples) {
             sample.ping();
-            sample.tryDial();
+            sample.sampleDial();
         }
         survey = new Survey(context.now(), samples, ofAll);
     }
@@ -162,7 +170,9 @@ final class ReachReporter {
         if (!context.elapsed(current.began(), reachesSome || hopeless ? SHORTEST_SURVEY : LONGEST_SURVEY)) {
             return;
         }
+        Set<Integer> before = failing;
         failing = numbersOf(BoxSession::isDoubtful);
+        recoveredAt = failing.containsAll(before) ? recoveredAt : context.now();
         if (!current.ofAll() && failing.size() > 1) {
             beginSurvey(true);
             return;
@@ -170,7 +180,11 @@ final class ReachReporter {
         survey = null;
         surveyedAt = context.now();
         floor = sessions.roster().floor();
-        unreached = List.copyOf(reachesSome ? failing : numbersOf(_ -> true));
+        boolean recovering =
+                verdict.edgesAtFault().contains(edge) && !failing.isEmpty() && !context.elapsed(recoveredAt, RECOVERY);
+        if (!recovering) {
+            unreached = List.copyOf(reachesSome ? failing : numbersOf(_ -> true));
+        }
         writing = true;
         ReadModifyWrite.start(context, EdgeDirectory.KEY, this::over, _ -> writing = false);
     }

@@ -101,8 +101,13 @@ public final class Router implements Routing {
         var events = new SessionEvents();
         sessions = new BoxSessions(
                 context,
-                member -> new BoxSession(
-                        context, member, links, new ToBox.Hello(member.incarnation(), run, profile.pool()), events),
+                (member, pacer) -> new BoxSession(
+                        context,
+                        member,
+                        links,
+                        pacer,
+                        new ToBox.Hello(member.incarnation(), run, profile.pool()),
+                        events),
                 this::left);
         witness = new Witness(context, sessions::tellWardens);
         demand = new Demand(context, routes, sessions);
@@ -330,7 +335,7 @@ public final class Router implements Routing {
         if (!failedDials.isEmpty()) {
             sessions.all().stream()
                     .filter(session -> failedDials.contains(session.member.incarnation()))
-                    .forEach(BoxSession::tryDial);
+                    .forEach(BoxSession::doubtDials);
             failedDials.clear();
         }
         waiters.review();

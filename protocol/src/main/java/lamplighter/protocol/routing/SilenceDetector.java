@@ -19,7 +19,7 @@ final class SilenceDetector {
 
     private static final int LASTING_AFTER = 5;
     /** A box is pinged for this many ticks after its last request. */
-    private static final int TRAFFIC_REMEMBERED = 150;
+    private static final int TRAFFIC_REMEMBERED = 20;
 
     private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(1);
 
@@ -33,6 +33,7 @@ final class SilenceDetector {
 
     private Duration lastRoundTrip = Duration.ZERO;
     private long allowance;
+    private long extraPatience;
 
     /** A request is on its way to the box. Any thread may call. */
     void forwarded() {
@@ -54,7 +55,7 @@ final class SilenceDetector {
     }
 
     boolean isLasting() {
-        return sinceAsked >= LASTING_AFTER + allowance;
+        return sinceAsked >= LASTING_AFTER + allowance + 2 * extraPatience;
     }
 
     boolean hasTraffic() {
@@ -66,7 +67,7 @@ final class SilenceDetector {
     }
 
     boolean needsPing(int every) {
-        return hasTraffic() && sinceHeard >= every;
+        return hasTraffic() && sinceHeard >= every + extraPatience;
     }
 
     void asked() {
@@ -84,7 +85,9 @@ final class SilenceDetector {
         heard();
     }
 
-    void tick() {
+    /** @param extra more ticks to wait, because every box is answering slowly */
+    void tick(long extra) {
+        extraPatience = extra;
         sinceTraffic++;
         sinceHeard++;
         if (forwarded) {
@@ -94,7 +97,7 @@ final class SilenceDetector {
         if (replied) {
             replied = false;
             heard();
-        } else if (sinceAsked >= 0 && ++sinceAsked >= SUSPECT_AFTER + allowance && !suspected) {
+        } else if (sinceAsked >= 0 && ++sinceAsked >= SUSPECT_AFTER + allowance + extraPatience && !suspected) {
             suspected = true;
         }
     }

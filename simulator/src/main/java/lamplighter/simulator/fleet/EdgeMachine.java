@@ -29,6 +29,7 @@ public final class EdgeMachine extends Machine {
     private Router router;
     private final HeldRequests held = new HeldRequests(20_000, Duration.ofSeconds(25));
     private int runs;
+    private int linksOpened;
 
     EdgeMachine(SimulatedFleet fleet, String name, String pool) {
         super(fleet, name, pool);
@@ -61,6 +62,11 @@ public final class EdgeMachine extends Machine {
     /** What a load balancer would learn from its {@code /readyz}. */
     public boolean isReady() {
         return process.isAlive() && router.isReady();
+    }
+
+    /** How many links it has tried to open, each of which costs a TLS handshake. */
+    public int linksOpened() {
+        return linksOpened;
     }
 
     public Settings settings() {
@@ -103,9 +109,15 @@ public final class EdgeMachine extends Machine {
 
     private Router newRouter() {
         var profile = new EdgeProfile(name(), pool(), name() + "#" + ++runs);
-        Links links = (member, listener) -> new Connection(
-                        this, profile.key(), fleet.agentWithKey(member.profile().key()), listener)
-                .edgeSide();
+        Links links = (member, listener) -> {
+            linksOpened++;
+            return new Connection(
+                            this,
+                            profile.key(),
+                            fleet.agentWithKey(member.profile().key()),
+                            listener)
+                    .edgeSide();
+        };
         Context context = contextOf(process);
         var started = new Router(context, profile, links, new Upstreams());
         process.execute(started::start);

@@ -114,6 +114,27 @@ class PartialLossTest extends Incident {
     }
 
     @Test
+    void edgesThatAreOnlySlowCauseNoStormOfHandshakesOrMoves() {
+        open(100, 3, 300, Settings.DEFAULT);
+        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _, _) -> {});
+        runFor(5);
+        claimsBefore = count(Event.CLAIMED);
+        int linksBefore = edge().linksOpened();
+
+        var random = fleet.world().forkDice();
+        for (int second = 0; second < 30; second++) {
+            double most = Math.min(0.7, 0.1 * second);
+            fleet.boxes()
+                    .forEach(box -> box.slowLinks(random.seconds(0.001, 0.002 + most), seconds(most / 2), seconds(1)));
+            runFor(1);
+        }
+        runFor(10);
+
+        assertThat(claims()).isZero();
+        assertThat(edge().linksOpened() - linksBefore).isLessThan(100);
+    }
+
+    @Test
     void aLinkThatAFirewallHasForgottenIsReplacedAndNothingMoves() {
         openWithTraffic(2);
         fleet.edges().forEach(owner()::loseConnectionsWith);
