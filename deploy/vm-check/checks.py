@@ -138,7 +138,7 @@ def setUpModule() -> None:
         cd {DEPLOY}
         cp systemd/*.service /etc/systemd/system/
         install -m 600 systemd/*.env systemd/metadata.nft /etc/lamplighter/
-        install -m 755 vm-check/app.py /usr/local/bin/start-app
+        install -m 755 vm-check/shell_app.py /usr/local/bin/start-app
         sed -i s/THIS-MACHINE/127.0.0.1/ /etc/lamplighter/box.env
         sed -i s/YOUR-POOL/main/ /etc/lamplighter/*.env
         useradd -m customer
