@@ -1,4 +1,4 @@
-# Raising the bucket's format
+# Format 2: the upgrade, spare copies and full slots
 
 ## The problem
 
@@ -35,7 +35,25 @@ A small fleet's whole catalog was in `catalog/head`, and the settings only in th
 | Write a copy beside the head, at the same time | `recover` could not tell the copy of a commit that landed from that of one that lost. |
 | **Write a copy after the head, and answer then** | One more write in a row for a lone change. In a stream the next commit does not wait for it. |
 
+What that costs, measured through an edge's `PUT /v1/hostnames` on the stand-in store's reference profile: two runs of each release,
+alternately, on a shared machine with a load average of about 30 on 32 cores. The releases differ in more than the copy.
+
+| | 0.3.0 | with the copy |
+|---|---|---|
+| One change at a time, median of 40 | 109 and 117 ms | 187 and 186 ms |
+| 32 clients, median of 400 | 211 and 239 ms | 305 and 314 ms |
+| The same, changes a second | 148 and 116 | 95 and 93 |
+
 ## Checking it
 
 `bench/upgrade.py` starts 0.3.0 with four boxes and two edges on loopback, and restarts them one by one under about 400 requests a
 second, a fifth of them commits. Each client knows the count that its hostnames must answer. Halfway it kills one box of each release.
+Runs with the edges first, between and last, with six boxes, and with witnesses had 27,000 to 32,000 requests each, and none failed.
+With SIGKILL in place of SIGTERM the script reports failed requests, so it can see them.
+
+## A full slot
+
+A write that the store rejects as too large is pursued for ever, as rule 2 demands of any write with no verdict, and the release waits
+behind it. Treating that rejection as final would free the slot only by luck: a binding just under the limit has no room for its next
+owner's name. So the owner refuses a commit that would pass 15 MiB, a mebibyte under the stand-in store's limit, and never sends it.
+Refusing new apps instead would have to assume 4 KiB for each, where most commit a few bytes or nothing.

@@ -27,8 +27,16 @@ public enum Damage implements Fault {
     /** The same for one box's beat, which needs no {@code recover}. The box may lose the bucket at those moments. */
     BEAT_HARMED_AGAIN;
 
-    private static final List<String> PREFIXES =
-            List.of("apps/", "apps/", "beats/", "roster", "rosters/", "catalog/head", "catalog/pages/", "cluster");
+    private static final List<String> PREFIXES = List.of(
+            "apps/",
+            "apps/",
+            "beats/",
+            "roster",
+            "rosters/",
+            "catalog/head",
+            "catalog/copy",
+            "catalog/pages/",
+            "cluster");
 
     @Override
     public void strike(FaultSchedule schedule) {

@@ -57,10 +57,10 @@ final class DamagedCatalog {
         Context context = session.context();
         return Futures.object(context, CatalogHead.KEY)
                 .thenCombine(session.headCopy().read(), DamagedCatalog::new)
-                .thenCompose(remains -> remains.pages(context)
+                .thenCompose(catalog -> catalog.pages(context)
                         .thenCompose(pages -> session.eachPage(
-                                pages, "Reading the catalog", progress, page -> remains.read(context, page)))
-                        .thenApply(_ -> remains));
+                                pages, "Reading the catalog", progress, page -> catalog.read(context, page)))
+                        .thenApply(_ -> catalog));
     }
 
     /** Of the head's object, even a corrupt one. */

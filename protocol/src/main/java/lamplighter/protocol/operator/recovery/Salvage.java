@@ -56,18 +56,18 @@ final class Salvage {
     /** Both numbers are what the old roster knew, if anything. */
     CompletableFuture<Repair> repair(int openSlots, long highest) {
         return Futures.list(context, Binding.PREFIX)
-                .thenCompose(listing -> DamagedCatalog.read(session, progress).thenCompose(remains -> {
-                    slotsUsed = Math.max(openSlots, remains.slotsInUse());
+                .thenCompose(listing -> DamagedCatalog.read(session, progress).thenCompose(catalog -> {
+                    slotsUsed = Math.max(openSlots, catalog.slotsInUse());
                     int slots = Math.max(slotsUsed, slotsListed(listing));
                     floor = Math.max(
-                            Math.max(highest, remains.version()) + 1,
+                            Math.max(highest, catalog.version()) + 1,
                             listing.now().epochMillis());
                     return session.each(
                                     IntStream.range(0, slots).boxed().toList(), "Checking slots", progress, this::check)
                             .thenCompose(_ -> session.each(
                                     broken.keySet(), "Replacing slots", progress, slot -> replace(slot, listing.now())))
                             .thenCompose(_ -> rebuildCatalog(
-                                    remains,
+                                    catalog,
                                     Math.max(slotsUsed, broken.isEmpty() ? 0 : broken.lastKey() + 1),
                                     listing.now()));
                 }));
@@ -123,11 +123,11 @@ final class Salvage {
                 .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed ? Futures.done() : check(slot));
     }
 
-    private CompletableFuture<Repair> rebuildCatalog(DamagedCatalog remains, int slots, StoreTime now) {
+    private CompletableFuture<Repair> rebuildCatalog(DamagedCatalog catalog, int slots, StoreTime now) {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
-        floor = Math.max(floor, remains.version() + 2);
-        List<Row> rows = remains.rows(floor, slotsOfAppsWithState);
-        Revision.Totals totals = remains.totals(rows, slots);
+        floor = Math.max(floor, catalog.version() + 2);
+        List<Row> rows = catalog.rows(floor, slotsOfAppsWithState);
+        Revision.Totals totals = catalog.totals(rows, slots);
         var empty = new CatalogHead(
                 floor - 1,
                 List.of(context.uniqueId()),
@@ -142,19 +142,19 @@ final class Salvage {
         var revision = new Revision(empty, rows, List.of(), totals, context.uniqueId(), false);
         var commit = new Commit(session, progress);
         return commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision)
-                .thenCompose(_ -> commit.writeHead(remains.tag(), revision.head()))
+                .thenCompose(_ -> commit.writeHead(catalog.tag(), revision.head()))
                 .thenCompose(landed -> landed
                         ? session.headCopy()
                                 .save(revision.head())
                                 .thenCompose(_ -> new PageSweeper(context).sweepSoon())
                                 .thenApply(_ -> new Repair(
-                                        floor, now, slots, totals.hostnames(), remains.isFromCopy(), losses(remains)))
+                                        floor, now, slots, totals.hostnames(), catalog.isFromCopy(), losses(catalog)))
                         : DamagedCatalog.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));
     }
 
-    private List<String> losses(DamagedCatalog remains) {
-        var losses = new ArrayList<>(remains.losses());
+    private List<String> losses(DamagedCatalog catalog) {
+        var losses = new ArrayList<>(catalog.losses());
         if (!broken.isEmpty()) {
             losses.add("%d slots were missing or corrupt, starting with %s: their apps have lost their committed state"
                     .formatted(broken.size(), Binding.key(broken.firstKey())));
