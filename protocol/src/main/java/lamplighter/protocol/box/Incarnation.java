@@ -301,6 +301,7 @@ final class Incarnation {
         @Override
         public void confirmed() {
             vouching.leaseRuns();
+            reachability.leaseBegan();
             requireNonNull(holdings).resume();
         }
 
@@ -314,7 +315,6 @@ final class Incarnation {
                 apps.thaw();
             }
             lapsedAt = null;
-            reachability.leaseBegan();
             edgeSessions.tellAll();
         }
 

@@ -40,7 +40,7 @@ final class Reachability {
 
     /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. */
     boolean beatsInVain() {
-        if (lease.isRunning() || context.elapsed(beats.lastLanded(), LATELY)) {
+        if (lease.runsOnBeats() || context.elapsed(beats.lastLanded(), LATELY)) {
             inVainSince = context.now();
         }
         return inVainSince.plus(Timings.LONGEST_LEASE).isBefore(beats.lastLanded());
@@ -49,7 +49,7 @@ final class Reachability {
     /** Whether claims or reads hang, with no outage or throttling to explain it. */
     boolean isStuck(Holdings holdings) {
         return (holdings.isStuck() || follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0)
-                && lease.isRunning()
+                && lease.runsOnBeats()
                 && context.elapsed(runningSince.orLater(context.bucketHealth().returnedAt()), LATELY)
                 && !context.bucketHealth().throttling(context.now());
     }

@@ -41,6 +41,7 @@ class RideOutTest extends Incident {
         openRiding();
         long generation = shop().generation();
         long lapses = count(Event.LAPSED);
+        long stateChanges = count(Event.STATE_CHANGED);
 
         cutTheBucket(Duration.ofHours(1));
         for (int i = 0; i < 370; i++) {
@@ -50,6 +51,7 @@ class RideOutTest extends Incident {
             runFor(9.3);
         }
         assertThat(count(Event.LAPSED)).isEqualTo(lapses);
+        assertThat(count(Event.STATE_CHANGED)).as("no box calls itself unwell").isEqualTo(stateChanges);
         assertThat(shop().generation()).isEqualTo(generation);
         assertThat(post()).isInstanceOf(Answer.Served.class);
     }
