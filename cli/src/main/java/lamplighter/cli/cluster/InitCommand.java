@@ -9,7 +9,9 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.doctor.Doctor;
 import lamplighter.node.doctor.Finding;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.operator.fleet.Init;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +33,12 @@ public final class InitCommand extends ReportingCommand {
 
     @Override
     protected int run() {
+        if (slots != null) {
+            new Deadlines(new Timings(Settings.DEFAULT, 1), slots).objection().ifPresent(why -> {
+                throw new IllegalStateException(
+                        why + ". Start with fewer, and raise both with 'lamplighter cluster set'");
+            });
+        }
         createBucket();
         List<Finding> findings = new Doctor(node(), Clock.systemUTC()).examine();
         findings.stream()
@@ -43,9 +51,6 @@ public final class InitCommand extends ReportingCommand {
         if (slots != null && slots != result.slotLimit()) {
             err().println("The cluster keeps slots=" + result.slotLimit()
                     + "; 'lamplighter cluster set' can raise it.");
-        }
-        if (result.created()) {
-            Settings.DEFAULT.objectionTo(result.slotLimit()).ifPresent(why -> err().println("Warning: " + why + "."));
         }
         String id = result.cluster();
         report(

@@ -1,9 +1,12 @@
 package lamplighter.cli.cluster;
 
 import java.util.List;
+import java.util.Optional;
 import lamplighter.cli.common.OperatorCommand;
-import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.cluster.Deadlines;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -30,12 +33,18 @@ final class SetCommand extends OperatorCommand {
     @Override
     protected int run() {
         SettingsEdit edit = usable(() -> new SettingsEdit(pairs));
-        // First, because it is the only one that can be refused.
+        ClusterSettings.View now = await(ClusterSettings::show);
+        Roster roster = now.roster();
+        var timings = new Timings(edit.applyTo(roster.settings()), roster.members().size());
+        var after = new Deadlines(timings, edit.slots().orElse(roster.slots()));
+        Optional<String> objection = after.objection();
+        if (after.missesMoreThan(new Deadlines(roster.timings(), roster.slots()))) {
+            throw new IllegalStateException("nothing was changed: " + objection.orElseThrow());
+        }
+        // First, because it is the only one that can still be refused.
         edit.slots().ifPresent(limit -> change(changes -> changes.raiseSlotLimit(limit)));
-        Settings settings = await(context -> ClusterSettings.set(context, edit::applyTo));
-        edit.slots()
-                .ifPresent(
-                        limit -> settings.objectionTo(limit).ifPresent(why -> err().println("Warning: " + why + ".")));
+        await(context -> ClusterSettings.set(context, edit::applyTo));
+        objection.ifPresent(why -> err().println("Warning: " + why + "."));
         out().println("Set " + String.join(" ", pairs) + ".");
         return 0;
     }

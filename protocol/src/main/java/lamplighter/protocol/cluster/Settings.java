@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
-import java.util.Optional;
 
 /**
  * What {@code cluster set} changes. It travels in the roster.
@@ -48,8 +47,7 @@ public record Settings(
     /** Every orphan has an owner by then. */
     private static final long LONGEST_ORPHAN_WAIT_MILLIS = 60_000;
 
-    /** A lone survivor has about 25 s for its claims, at two requests each, within 88% of the budget. */
-    private static final int SLOTS_PER_REQUEST = 11;
+    static final int MOST_BUDGET = 1_000_000;
 
     public Settings {
         if (leaseMillis != 0
@@ -58,7 +56,7 @@ public record Settings(
             throw new IllegalArgumentException("the lease must be auto, or from %ds to %ds"
                     .formatted(Timings.SHORTEST_LEASE.toSeconds(), Timings.LONGEST_LEASE.toSeconds()));
         }
-        if (budget < 100 || budget > 1_000_000) {
+        if (budget < 100 || budget > MOST_BUDGET) {
             throw new IllegalArgumentException("the budget must be from 100 to 1000000 requests a second");
         }
         if (witnessLeaseMillis != 0
@@ -69,17 +67,6 @@ public record Settings(
         if (orphanWaitMillis < 0 || orphanWaitMillis > LONGEST_ORPHAN_WAIT_MILLIS) {
             throw new IllegalArgumentException("orphan-wait must be from 0s to 60s");
         }
-    }
-
-    /** Why that many slots would break the 60 s promise under this budget, if they would. */
-    public Optional<String> objectionTo(int slotLimit) {
-        long most = (long) SLOTS_PER_REQUEST * budget;
-        return slotLimit <= most
-                ? Optional.empty()
-                : Optional.of(
-                        ("with more than %d apps in slots of their own, budget=%d may not rebind them all within 60 s;"
-                                        + " slots=%d needs budget=%d")
-                                .formatted(most, budget, slotLimit, Math.ceilDiv(slotLimit, SLOTS_PER_REQUEST)));
     }
 
     public Duration witnessLease() {

@@ -37,10 +37,6 @@ public record Timings(Settings settings, int boxes) {
     public static final Duration LONGEST_BATCH = Duration.ofSeconds(2);
 
     public static final Duration LONGEST_POLL = Duration.ofSeconds(10);
-    /** Every box knows of a death this long after the last beat. */
-    public static final Duration DETECTION_PROMISE = Duration.ofSeconds(45);
-    /** Or this long after an outage, where that is later. */
-    public static final Duration KNOWN_AFTER_OUTAGE = Duration.ofSeconds(15);
 
     /** Local clocks may run this much fast or slow, so two of them may differ by twice as much. */
     private static final double CLOCK_RATE_ERROR = 0.005;
@@ -134,7 +130,11 @@ public record Timings(Settings settings, int boxes) {
 
     /** How long the bucket must have worked since a beat fell due, for every live box to have got one through. */
     public Duration grace() {
-        return Spans.min(Spans.times(lease(), 0.4), Spans.ofSeconds(2.5 + 3.0 * boxes / settings.budget()));
+        return Spans.min(Spans.times(lease(), 0.4), longestGrace());
+    }
+
+    Duration longestGrace() {
+        return Spans.ofSeconds(2.5 + 3.0 * boxes / settings.budget());
     }
 
     /** The requests a second left for moves, once beats and polls have had theirs. */

@@ -14,7 +14,11 @@ public final class Spans {
         return Duration.ofNanos((long) (seconds * 1e9));
     }
 
-    public static Duration min(Duration a, Duration b) {
+    public static double seconds(Duration span) {
+ return span.toNanos() / 1e9;
+ }
+
+ public static Duration min(Duration a, Duration b) {
         return a.compareTo(b) <= 0 ? a : b;
     }
 
