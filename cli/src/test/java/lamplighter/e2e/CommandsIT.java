@@ -74,14 +74,15 @@ class CommandsIT {
     }
 
     @Test
-    void moreSlotsThanTheBudgetCanRebindDrawAWarning() {
+    void moreSlotsThanTheBudgetCanRebindAreRefused() {
         try (var cluster = Cluster.start(dir)) {
             assertThat(cluster.run("cluster", "set", "slots=32768").err()).doesNotContain("Warning");
 
-            Result raised = cluster.run("cluster", "set", "slots=65536");
+            assertRefused(cluster.run("cluster", "set", "slots=65536"), 1, "needs budget=");
 
-            assertThat(raised.exit()).isZero();
-            assertThat(raised.err()).contains("Warning", "needs budget=5958");
+            assertThat(cluster.run("cluster", "show").out()).contains("32768");
+            assertThat(cluster.run("cluster", "set", "slots=65536", "budget=6000").exit())
+                    .isZero();
         }
     }
 

@@ -61,7 +61,9 @@ final class RosterPolling {
     void schedule() {
         LocalTick last = follower.readAt();
         Timings timings = follower.roster().timings();
-        Duration close = context.bucketHealth().choked() ? timings.rosterPoll() : timings.closePoll();
+        // The whole fleet polls closely at once, so it backs off as calls fail, or it would crowd out the seal itself.
+        double served = Math.max(0.1, 1 - context.bucketHealth().failingShare());
+        Duration close = Spans.min(timings.rosterPoll(), Spans.times(timings.closePoll(), 1 / (served * served)));
         LocalTick at = last.plus(Spans.times(period(timings, close), 1 - phase / 10));
         if (follower.damage() == null && !isHeldBack()) {
             LocalTick takeoverAt = takeover.at();

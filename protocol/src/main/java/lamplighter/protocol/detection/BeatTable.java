@@ -177,8 +177,8 @@ public final class BeatTable {
         int signal = Beat.signalOfSize(size);
         if (before != null
                 && !before.tag().equals(tag)
-                && !Beat.signalsSeal(signal)
-                && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)
+                && signal == observed.signal
+ && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)
                 && before.seemsSince(now).isBefore(context.bucketHealth().returnedAt())) {
             calmSince = now;
         }

@@ -71,7 +71,9 @@ final class ObservedBeat {
             former = age == null ? former : age;
             renewedAt = newSignal == signal ? now : LocalTick.LONG_AGO;
             BeatAge first = BeatAge.first(tag, stamped, storeNow, now);
-            age = joined(former == null ? first : first.after(former, now), handedOn);
+            // A version last seen a whole lease ago is spent, and the store's clock may have stepped since.
+            boolean recent = now.isBefore(seenAt.plus(Timings.LONGEST_LEASE));
+            age = joined(former != null && recent ? first.after(former, now) : first, handedOn);
         }
         seenAt = now;
         signals(newSignal, now);

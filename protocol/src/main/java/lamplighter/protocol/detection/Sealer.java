@@ -37,18 +37,20 @@ public final class Sealer {
      */
     public @Nullable LocalTick review(Duration grace, Duration deference) {
         LocalTick now = context.now();
+        // News goes first: in a mass failure, reads of the overdue would otherwise keep seals out of the roster.
+        for (ObservedBeat observed : table.all()) {
+            if (observed.hasNews(table.member(observed.box), now) && context.elapsed(observed.signalSince, deference)) {
+                scanner.read(observed);
+            }
+        }
         LocalTick next = null;
         for (ObservedBeat observed : table.all()) {
             Member member = table.member(observed.box);
             BeatAge age = observed.age;
-            if (scanner.isBusyWith(observed)) {
+            if (scanner.isBusyWith(observed) || observed.hasNews(member, now)) {
                 continue;
             }
-            if (observed.hasNews(member, now)) {
-                if (context.elapsed(observed.signalSince, deference)) {
-                    scanner.read(observed);
-                }
-            } else if (member != null && observed.isRead() && observed.beat() == null) {
+if (member != null && observed.isRead() && observed.beat() == null) {
                 barUnreadable(observed, member);
             } else if (age != null && !Beat.signalsSeal(observed.signal)) {
                 switch (SealRule.decide(evidence(observed, age), grace, deference, now)) {

@@ -79,8 +79,16 @@ final class RosterWriter {
         if (writing || context.now().isBefore(batchEnds)) {
             return;
         }
-        boolean leading = rank == 0 || wroteTheMark();
+        boolean leading = rank == 0;
         Change change = membershipDiff.take(roster);
+        // While another warden is writing, only a departure is worth making it lose a write.
+        Duration turn = roster.timings().patience(rank).plus(context.bucketHealth().resendAfter());
+        if (!leading
+                && !renewMark
+                && requireNonNull(change.left()).isEmpty()
+                && !context.elapsed(follower.mark().at(), turn)) {
+            return;
+        }
         boolean placementDue = context.elapsed(placedAt, Timings.BACKUPS_LISTING)
                 && (leading || context.elapsed(epochSince, roster.timings().patience(rank)));
         if (change.size() > 0 || placementDue) {

@@ -52,7 +52,7 @@ final class WardenLoop {
         this.listed = listed;
         rank = takeover.rank();
         review = new Debouncer(context, GATHER, this::review);
-        scanner = new BeatScanner(context, follower, table, () -> rank, this::reviewSoon);
+        scanner = new BeatScanner(context, follower, table, this::actingRank, this::reviewSoon);
         sealer = new Sealer(context, follower, table, scanner, withdrawals);
         writer = new RosterWriter(scope, follower, table, scanner, withdrawals, this::reviewSoon);
         context.scheduler().execute(this::list);
@@ -77,6 +77,11 @@ final class WardenLoop {
         review.request();
     }
 
+    /** The last to write the roster knows its tag, and so is the likeliest to win the next write. It must hold nothing back. */
+    private int actingRank() {
+        return writer.wroteTheMark() ? 0 : rank;
+    }
+
     private void list() {
         LocalTick began = context.now();
         if (context.elapsed(follower.readAt(), Timings.BACKUPS_LISTING)) {
@@ -99,16 +104,15 @@ final class WardenLoop {
         }
         table.rosterRead();
         Timings timings = follower.roster().timings();
-        LocalTick next = sealer.review(timings.grace(), timings.patience(rank));
+        LocalTick next = sealer.review(timings.grace(), timings.patience(actingRank()));
         alarm.cancel();
         alarm = next == null ? Scheduler.Timer.NONE : context.at(next, this::reviewSoon);
 
-        LocalTick markDue = rank == 0 || writer.wroteTheMark()
-                ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD)
+        LocalTick markDue = actingRank() == 0 ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD)
                 : takeover.markDue();
         // A warden that can no longer list knows of no progress.
         boolean renewMark =
                 context.elapsed(markDue, timings.patience(rank)) && !context.elapsed(listedAt, Timings.MARK_LATE);
-        writer.review(rank, renewMark);
+        writer.review(actingRank(), renewMark);
     }
 }

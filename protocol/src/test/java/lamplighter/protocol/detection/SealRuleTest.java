@@ -23,7 +23,7 @@ class SealRuleTest {
 
     @Test
     void aBeatIsSealedOnceBothClocksHaveSeenItsLeaseOut() {
-        assertThat(decide(SEEN.at(stamp(1008)), 8)).isEqualTo(new SealRule.Seal(LEASE, false));
+        assertThat(decide(SEEN.at(stamp(1008)), 8)).isEqualTo(new SealRule.Seal(LEASE, false, null));
     }
 
     @Test
@@ -45,7 +45,7 @@ class SealRuleTest {
 
     @Test
     void aFractionOfASecondIsLeftToTheWatch() {
-        var evidence = new SealRule.Evidence(SEEN.at(stamp(1007)), seconds(7.4), AMPLE, AMPLE, null);
+        var evidence = new SealRule.Evidence(SEEN.at(stamp(1007)), seconds(7.4), AMPLE, AMPLE, null, LocalTick.LONG_AGO);
 
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(7.3))).isEqualTo(new SealRule.Wait(at(7.4)));
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(7.4))).isInstanceOf(SealRule.Seal.class);
@@ -54,7 +54,7 @@ class SealRuleTest {
     @ParameterizedTest
     @CsvSource({"2.9, 60, false", "60, 1.4, false", "3, 1.5, true"})
     void aBoxIsSparedUntilItHasHadItsChanceAndNoOthersAreComingBack(double missed, double lull, boolean sealed) {
-        var evidence = new SealRule.Evidence(SEEN.at(stamp(1100)), LEASE, seconds(missed), seconds(lull), null);
+        var evidence = new SealRule.Evidence(SEEN.at(stamp(1100)), LEASE, seconds(missed), seconds(lull), null, LocalTick.LONG_AGO);
 
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(100)) instanceof SealRule.Seal)
                 .isEqualTo(sealed);
@@ -63,7 +63,7 @@ class SealRuleTest {
     @ParameterizedTest
     @CsvSource({"0.9, false", "1, true", "60, true"})
     void anUnreadBeatIsReadOnceItIsOverdueAndNeverSealed(double missed, boolean read) {
-        var evidence = new SealRule.Evidence(SEEN.at(stamp(1100)), null, seconds(missed), AMPLE, null);
+        var evidence = new SealRule.Evidence(SEEN.at(stamp(1100)), null, seconds(missed), AMPLE, null, LocalTick.LONG_AGO);
 
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(100)))
                 .isEqualTo(read ? new SealRule.ReadBody() : new SealRule.Wait(null));
@@ -71,7 +71,7 @@ class SealRuleTest {
 
     @Test
     void aBackupLeavesTheFirstWardenTimeToAct() {
-        var evidence = new SealRule.Evidence(SEEN.at(stamp(1008)), LEASE, AMPLE, AMPLE, null);
+        var evidence = new SealRule.Evidence(SEEN.at(stamp(1008)), LEASE, AMPLE, AMPLE, null, LocalTick.LONG_AGO);
 
         assertThat(SealRule.decide(evidence, GRACE, seconds(0.5), at(8))).isEqualTo(new SealRule.Wait(at(8.5)));
     }
@@ -95,7 +95,7 @@ class SealRuleTest {
     }
 
     private static SealRule.Decision decide(BeatAge age, double now) {
-        return SealRule.decide(new SealRule.Evidence(age, LEASE, AMPLE, AMPLE, null), GRACE, Duration.ZERO, at(now));
+        return SealRule.decide(new SealRule.Evidence(age, LEASE, AMPLE, AMPLE, null, LocalTick.LONG_AGO), GRACE, Duration.ZERO, at(now));
     }
 
     private static Duration seconds(double seconds) {

@@ -34,7 +34,7 @@ import lamplighter.simulator.store.StoreQuirk;
 
 /**
  * The stage of a scripted incident: a settled fleet, on a store that has no mishaps but the script's. Every checker
- * watches throughout. Run with {@code -Dtrace} to see what happens.
+ * watches throughout. Run with {@code -Dtrace} to see what happens, and {@code -Dseed=N} for other timings.
  */
 abstract class Incident {
     static final String SHOP = SimulatedFleet.hostname(0);
@@ -69,7 +69,7 @@ abstract class Incident {
 
     /** An empty bucket, and no machine running yet. */
     void build(int boxes, int edges, int hostnames, Settings settings, Set<StoreQuirk> quirks) {
-        var world = new World(7, System.getProperty("trace") == null ? null : System.out::println);
+        var world = new World(Long.getLong("seed", 7), System.getProperty("trace") == null ? null : System.out::println);
         fleet = new SimulatedFleet(
                 world, FleetSpec.of(boxes, edges, hostnames, CatalogHead.MAX_SLOTS, settings, quirks));
         history = Checker.installAll(fleet);
