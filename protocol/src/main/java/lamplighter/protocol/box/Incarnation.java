@@ -9,7 +9,6 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
 import lamplighter.protocol.cluster.Profile;
-import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.LinkListener;
 import lamplighter.protocol.link.ToBox;
@@ -61,11 +60,11 @@ final class Incarnation {
     private final Scheduler agentsThread;
     private final Profile profile;
     private final String id;
-    private final NameClaim.Vacancy vacancy;
+    
     private final RosterFollower follower;
     private final Apps apps;
     private final Agent agent;
-    private final LocalTick born;
+    private final BeatComposer composer;
     private final BeatWriter beatWriter;
     private final Lease lease;
     private final Reachability reachability;
@@ -93,17 +92,18 @@ final class Incarnation {
         context = scope.context();
         agentsThread = outer.scheduler();
         this.profile = profile;
-        this.vacancy = vacancy;
+        
         this.follower = follower;
         this.apps = apps;
         this.agent = agent;
         id = context.uniqueId();
-        born = context.now();
+        
         known = follower.roster();
 
         beatWriter = new BeatWriter(context, profile.box(), id, vacancy.tag(), new ForBeatWriter());
         lease = new Lease(context, new ForLease());
-        reachability = new Reachability(context, beatWriter, lease, follower);
+        composer = new BeatComposer(context, id, profile, vacancy, follower, lease);
+ reachability = new Reachability(context, beatWriter, lease, follower);
         condition = new Condition(context, vacancy.strikes());
         edgeSessions = new EdgeSessions(scope, id, new ForEdgeSessions());
         vouching = new Vouching(context, shortLease, new ForVouching());
@@ -194,8 +194,8 @@ final class Incarnation {
             holdings = new Holdings(context, agentsThread, self, follower, known, apps, new ForHoldings());
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
             reachability.admitted();
-            beatWriter
-                    .beatSoon(); // The lease begins with that beat, so that nothing is promised on a joiner's long one.
+            // The lease begins with that beat, so that nothing is promised on a joiner's long one.
+ beatWriter.beatSoon();
         }
         known = roster;
         if (holdings != null) {
@@ -234,29 +234,12 @@ final class Incarnation {
     private final class ForBeatWriter implements BeatWriter.Body {
         @Override
         public Beat compose(long sequence) {
-            // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
-            Duration stated = self == null
-                    ? Timings.LONGEST_LEASE
-                    : follower.roster()
-                            .timings()
-                            .lease(
-                                    context.bucketHealth().latency(),
-                                    context.bucketHealth().throttling(context.now()));
-            return new Beat(
-                    id,
+            return composer.compose(
                     sequence,
-                    profile,
+                    self,
                     condition.state(agent.isDraining(), complaint(), edgeSessions.complainants()),
-                    lease.covering(stated).toMillis(),
-                    self == null ? 0 : self.admitted(),
-                    vacancy.follows(),
-                    self == null ? vacancy.cause() : null,
-                    vacancy.strikes(),
-                    context.now().since(born).toMillis(),
                     holdings == null ? Beat.Load.NONE : holdings.load(),
-                    vouching.beatSent(),
-                    follower.revisionClock().bearings(context.now()),
-                    null);
+                    vouching.beatSent());
         }
 
         @Override

@@ -75,8 +75,8 @@ record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since,
                 : new BeatAge(tag, stamped, storeNow, since, passed, found.orWorse(order));
     }
 
-    BeatAge wentBack() {
-        return new BeatAge(tag, stamped, storeNow, since, passed, Order.WENT_BACK);
+    BeatAge wentBack(LocalTick now) {
+ return new BeatAge(tag, stamped, storeNow, now, passed, Order.WENT_BACK);
     }
 
     /** The same version, seen again. */

@@ -141,12 +141,7 @@ public final class BeatScanner {
     }
 
     private BeatAge dated(Beat beat, ETag tag, StoreTime stamped, LocalTick now) {
-        LocalTick writtenBy = follower.revisionClock().writtenBy(beat.sent(), stamped, storeNow, now);
-        BeatAge age = BeatAge.first(tag, stamped, storeNow, now);
-        // A proof shows that the store's clock has been steady, so a version that the mark belies has been put back.
-        boolean putBack =
-                writtenBy.isBefore(now) && table.markBelies(beat.profile().box(), stamped);
-        return putBack ? age.wentBack() : BeatAge.first(tag, stamped, storeNow, writtenBy);
+        return BeatAge.first(tag, stamped, storeNow, follower.revisionClock().writtenBy(beat.sent(), stamped, storeNow, now));
     }
 
     private boolean begin(ObservedBeat observed) {

@@ -156,14 +156,15 @@ public final class BeatTable {
         return calmSince == null ? Duration.ZERO : silentSince(observed, calmSince);
     }
 
-    /** Whether a mark that knew nothing of its silence was written long after this version would have been late. */
-    boolean markBelies(String box, StoreTime stamped) {
+    /** Whether the mark says that the box was beating long after this version was stamped, which has then been put back. */
+    boolean markBelies(String box, StoreTime stamped, StoreTime storeNow) {
         ProgressMark mark = requireNonNull(follower.head()).progress();
         Member member = member(box);
         return mark != null
                 && member != null
+                && mark.at().since(stamped).compareTo(Timings.LONGEST_LEASE.dividedBy(2)) > 0
                 && mark.clears(member)
-                && mark.at().since(stamped).compareTo(Timings.LONGEST_LEASE.dividedBy(2)) > 0;
+                && follower.revisionClock().isSteadySince(mark.at(), storeNow, context.now());
     }
 
     /** The working time from then until its beat was last seen. One slow listing must not make the whole fleet look late. */
@@ -183,6 +184,9 @@ public final class BeatTable {
             calmSince = now;
         }
         observed.saw(tag, stamped, storeNow, signal, now);
+        if ((before == null || !before.tag().equals(tag)) && markBelies(observed.box, stamped, storeNow)) {
+            observed.age = requireNonNull(observed.age).wentBack(now);
+        }
     }
 
     /** After the entries of each page. */

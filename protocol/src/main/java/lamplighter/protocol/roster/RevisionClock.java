@@ -52,7 +52,7 @@ public final class RevisionClock {
     private static final int KEPT = 128;
 
     /** Newest first. */
-    private final Deque<Landmark> revisionClock = new ArrayDeque<>();
+    private final Deque<Landmark> landmarks = new ArrayDeque<>();
 
     private long floor;
 
@@ -61,37 +61,43 @@ public final class RevisionClock {
     void read(RosterHead head, LocalTick began, LocalTick now, StoreTime storeNow) {
         if (head.floor() != floor) { // Before a recover, a revision's number may have been issued twice.
             floor = head.floor();
-            revisionClock.clear();
+            landmarks.clear();
         }
         var reading = new ClockReading(began, now, storeNow);
         if (lastReading != null && reading.showsAJumpSince(lastReading)) {
             // If ours stood still, every span across the jump is too short. If the store's stepped, it may step back.
-            revisionClock.clear();
+            landmarks.clear();
         }
         lastReading = reading;
         long revision = head.revision();
-        Landmark newest = revisionClock.peekFirst();
+        Landmark newest = landmarks.peekFirst();
         if (newest != null && revision == newest.revision()) {
-            revisionClock.removeFirst();
-            revisionClock.addFirst(new Landmark(revision, newest.seen(), newest.storeTime(), began));
+            landmarks.removeFirst();
+            landmarks.addFirst(new Landmark(revision, newest.seen(), newest.storeTime(), began));
         } else if (newest == null
                 || (revision > newest.revision()
                         && newest.seen().plus(LEAST_GAP).isBefore(now))) {
-            revisionClock.addFirst(new Landmark(revision, now, storeNow, began));
-            if (revisionClock.size() > KEPT) {
-                revisionClock.removeLast();
+            landmarks.addFirst(new Landmark(revision, now, storeNow, began));
+            if (landmarks.size() > KEPT) {
+                landmarks.removeLast();
             }
         }
+    }
+
+    /** Whether the store's clock is known to have kept pace with ours since it showed that time. */
+    public boolean isSteadySince(StoreTime then, StoreTime storeNow, LocalTick now) {
+        return landmarks.stream()
+                .anyMatch(landmark -> landmark.storeTime().since(then).isNegative() && landmark.isSteadyUntil(now, storeNow));
     }
 
     /** Dates this moment twice: closely, for a node that started lately, and from afar, for one that polls seldom. */
     public List<Bearing> bearings(LocalTick now) {
         var bearings = new ArrayList<Bearing>();
-        revisionClock.stream()
-                .skip(revisionClock.size() > 1 ? 1 : 0)
+        landmarks.stream()
+                .skip(landmarks.size() > 1 ? 1 : 0)
                 .findFirst()
                 .ifPresent(close -> bearings.add(close.to(now)));
-        revisionClock.stream()
+        landmarks.stream()
                 .skip(2)
                 .filter(landmark -> landmark.current().plus(SEEN_BY_ALL).isBefore(now))
                 .findFirst()
@@ -112,7 +118,7 @@ public final class RevisionClock {
     /** The same for its sending alone. A write that lands late was sent long before it was stored. */
     public LocalTick sentBy(List<Bearing> bearings, StoreTime storeNow, LocalTick now) {
         LocalTick sent = now;
-        for (Landmark landmark : revisionClock) {
+        for (Landmark landmark : landmarks) {
             for (Bearing bearing : bearings) {
                 if (bearing.revision() < landmark.revision() && landmark.isSteadyUntil(now, storeNow)) {
                     sent = sent.orEarlier(

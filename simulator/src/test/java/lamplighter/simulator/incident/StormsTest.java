@@ -1,5 +1,29 @@
 package lamplighter.simulator.incident;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.simulator.check.IncarnationHistory;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.ObjectTable;
+import lamplighter.simulator.store.StoredObject;
+import lamplighter.simulator.store.Uplink;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Troubles that add up. The deadline checkers watch throughout, at their usual limits. */
 class StormsTest extends Incident {
     private static final int QUARTER_FLEET = 150;

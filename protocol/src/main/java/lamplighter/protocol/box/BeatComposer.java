@@ -1,0 +1,68 @@
+package lamplighter.protocol.box;
+
+import java.time.Duration;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.cluster.WitnessTerm;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.membership.Lease;
+import lamplighter.protocol.membership.NameClaim;
+import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
+
+/** What one incarnation says in each beat: who it is, how it fares, what it holds, and the lease that it states. */
+final class BeatComposer {
+    private final Context context;
+    private final String incarnation;
+    private final Profile profile;
+    private final NameClaim.Vacancy vacancy;
+    private final RosterFollower follower;
+    private final Lease lease;
+    private final LocalTick born;
+
+    BeatComposer(
+            Context context,
+            String incarnation,
+            Profile profile,
+            NameClaim.Vacancy vacancy,
+            RosterFollower follower,
+            Lease lease) {
+        this.context = context;
+        this.incarnation = incarnation;
+        this.profile = profile;
+        this.vacancy = vacancy;
+        this.follower = follower;
+        this.lease = lease;
+        born = context.now();
+    }
+
+    /** @param self null until it is admitted */
+    Beat compose(long sequence, @Nullable Owner self, BoxState state, Beat.Load load, @Nullable WitnessTerm witnesses) {
+        LocalTick now = context.now();
+        BucketHealth health = context.bucketHealth();
+        // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
+        Duration stated = self == null
+                ? Timings.LONGEST_LEASE
+                : follower.roster().timings().lease(health.latency(), health.throttling(now));
+        return new Beat(
+                incarnation,
+                sequence,
+                profile,
+                state,
+                lease.covering(stated).toMillis(),
+                self == null ? 0 : self.admitted(),
+                vacancy.follows(),
+                self == null ? vacancy.cause() : null,
+                vacancy.strikes(),
+                now.since(born).toMillis(),
+                load,
+                witnesses,
+                follower.revisionClock().bearings(now),
+                null);
+    }
+}
