@@ -81,7 +81,8 @@ class CommandsIT {
             assertRefused(cluster.run("cluster", "set", "slots=65536"), 1, "needs budget=");
 
             assertThat(cluster.run("cluster", "show").out()).contains("32768");
-            assertThat(cluster.run("cluster", "set", "slots=65536", "budget=6000").exit())
+            assertThat(cluster.run("cluster", "set", "slots=65536", "budget=6000")
+                            .exit())
                     .isZero();
         }
     }

@@ -35,7 +35,8 @@ final class SetCommand extends OperatorCommand {
         SettingsEdit edit = usable(() -> new SettingsEdit(pairs));
         ClusterSettings.View now = await(ClusterSettings::show);
         Roster roster = now.roster();
-        var timings = new Timings(edit.applyTo(roster.settings()), roster.members().size());
+        var timings =
+                new Timings(edit.applyTo(roster.settings()), roster.members().size());
         var after = new Deadlines(timings, edit.slots().orElse(roster.slots()));
         Optional<String> objection = after.objection();
         if (after.missesMoreThan(new Deadlines(roster.timings(), roster.slots()))) {

@@ -60,7 +60,7 @@ final class Incarnation {
     private final Scheduler agentsThread;
     private final Profile profile;
     private final String id;
-    
+
     private final RosterFollower follower;
     private final Apps apps;
     private final Agent agent;
@@ -92,18 +92,18 @@ final class Incarnation {
         context = scope.context();
         agentsThread = outer.scheduler();
         this.profile = profile;
-        
+
         this.follower = follower;
         this.apps = apps;
         this.agent = agent;
         id = context.uniqueId();
-        
+
         known = follower.roster();
 
         beatWriter = new BeatWriter(context, profile.box(), id, vacancy.tag(), new ForBeatWriter());
         lease = new Lease(context, new ForLease());
         composer = new BeatComposer(context, id, profile, vacancy, follower, lease);
- reachability = new Reachability(context, beatWriter, lease, follower);
+        reachability = new Reachability(context, beatWriter, lease, follower);
         condition = new Condition(context, vacancy.strikes());
         edgeSessions = new EdgeSessions(scope, id, new ForEdgeSessions());
         vouching = new Vouching(context, shortLease, new ForVouching());
@@ -195,7 +195,7 @@ final class Incarnation {
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
             reachability.admitted();
             // The lease begins with that beat, so that nothing is promised on a joiner's long one.
- beatWriter.beatSoon();
+            beatWriter.beatSoon();
         }
         known = roster;
         if (holdings != null) {

@@ -38,9 +38,11 @@ final class Reachability {
         runningSince = context.now();
     }
 
-    /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. */
+    /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. A throttle excuses that. */
     boolean beatsInVain() {
-        if (lease.runsOnBeats() || context.elapsed(beats.lastLanded(), LATELY)) {
+        if (lease.runsOnBeats()
+                || context.bucketHealth().throttledLately(context.now())
+                || context.elapsed(beats.lastLanded(), LATELY)) {
             inVainSince = context.now();
         }
         return inVainSince.plus(Timings.LONGEST_LEASE).isBefore(beats.lastLanded());

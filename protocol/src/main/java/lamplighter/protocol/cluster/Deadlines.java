@@ -67,7 +67,9 @@ public record Deadlines(Timings timings, int slots) {
         steps.put(Step.MARK_LATE, Timings.MARK_LATE);
         steps.put(Step.FIRST_TAKEOVER, timings.patience(timings.boxes()));
         Duration watchBegan = sum(steps, Step.FIRST_TAKEOVER).plus(listing);
-        steps.put(Step.SEAL_DUE, Spans.max(Timings.MARK_PERIOD.plus(listing), lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
+        steps.put(
+                Step.SEAL_DUE,
+                Spans.max(Timings.MARK_PERIOD.plus(listing), lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
         steps.put(Step.SECOND_TAKEOVER, timings.patience(timings.boxes()));
         steps.put(Step.GRACE, grace);
         Duration unwatched = watchBegan.plus(lease).minus(sum(steps, Step.GRACE));
@@ -96,25 +98,27 @@ public record Deadlines(Timings timings, int slots) {
         return Stream.of(Case.values())
                 .filter(trouble -> overrun(trouble).isPositive())
                 .findFirst()
-                .map(trouble -> ("with %d boxes and %d slots, if %s, the deaths are known in %s and the orphans rebound in"
-                                + " %s, against the promised 45 s and 60 s; that needs budget=%d")
-                        .formatted(
-                                timings.boxes(),
-                                slots,
-                                trouble.text,
-                                Spans.text(known(trouble)),
-                                Spans.text(rebound(trouble)),
-                                leastBudget()));
+                .map(trouble ->
+                        ("with %d boxes and %d slots, if %s, the deaths are known in %s and the orphans rebound in"
+                                        + " %s, against the promised 45 s and 60 s; that needs budget=%d")
+                                .formatted(
+                                        timings.boxes(),
+                                        slots,
+                                        trouble.text,
+                                        Spans.text(known(trouble)),
+                                        Spans.text(rebound(trouble)),
+                                        leastBudget()));
     }
 
     /** Whether these miss a deadline by more than those did. A fleet that has outgrown its budget may still be tuned. */
     public boolean missesMoreThan(Deadlines before) {
-        return Stream.of(Case.values())
-                .anyMatch(trouble -> overrun(trouble).compareTo(before.overrun(trouble)) > 0);
+        return Stream.of(Case.values()).anyMatch(trouble -> overrun(trouble).compareTo(before.overrun(trouble)) > 0);
     }
 
     private Duration overrun(Case trouble) {
-        return Spans.max(Duration.ZERO, Spans.max(known(trouble).minus(KNOWN), rebound(trouble).minus(REBOUND)));
+        return Spans.max(
+                Duration.ZERO,
+                Spans.max(known(trouble).minus(KNOWN), rebound(trouble).minus(REBOUND)));
     }
 
     /** To the next hundred. */

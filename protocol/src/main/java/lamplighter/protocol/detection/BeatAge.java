@@ -76,7 +76,7 @@ record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since,
     }
 
     BeatAge wentBack(LocalTick now) {
- return new BeatAge(tag, stamped, storeNow, now, passed, Order.WENT_BACK);
+        return new BeatAge(tag, stamped, storeNow, now, passed, Order.WENT_BACK);
     }
 
     /** The same version, seen again. */

@@ -3,6 +3,8 @@ package lamplighter.protocol.detection;
 import java.time.Duration;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
 
 /**
@@ -37,9 +39,12 @@ public final class BeatCollector {
     }
 
     private static boolean isGarbage(ObservedBeat observed) {
+        // A marked beat is still there if its delete was lost, or a second copy of the mark has put it back.
+        Duration keep =
+                observed.signal == BoxState.COLLECTED.signal() ? Timings.LONGEST_LEASE.dividedBy(2) : KEEP_SEALED;
         return Beat.signalsSeal(observed.signal)
                 && observed.age != null
-                && observed.age.byTheStore().compareTo(KEEP_SEALED) > 0
+                && observed.age.byTheStore().compareTo(keep) > 0
                 && (!observed.isRead() || observed.beat() != null);
     }
 }

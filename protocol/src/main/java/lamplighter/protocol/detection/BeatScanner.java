@@ -141,7 +141,8 @@ public final class BeatScanner {
     }
 
     private BeatAge dated(Beat beat, ETag tag, StoreTime stamped, LocalTick now) {
-        return BeatAge.first(tag, stamped, storeNow, follower.revisionClock().writtenBy(beat.sent(), stamped, storeNow, now));
+        return BeatAge.first(
+                tag, stamped, storeNow, follower.revisionClock().writtenBy(beat.sent(), stamped, storeNow, now));
     }
 
     private boolean begin(ObservedBeat observed) {

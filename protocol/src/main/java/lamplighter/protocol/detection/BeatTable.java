@@ -179,7 +179,7 @@ public final class BeatTable {
         if (before != null
                 && !before.tag().equals(tag)
                 && signal == observed.signal
- && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)
+                && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)
                 && before.seemsSince(now).isBefore(context.bucketHealth().returnedAt())) {
             calmSince = now;
         }

@@ -50,7 +50,7 @@ public final class Sealer {
             if (scanner.isBusyWith(observed) || observed.hasNews(member, now)) {
                 continue;
             }
-if (member != null && observed.isRead() && observed.beat() == null) {
+            if (member != null && observed.isRead() && observed.beat() == null) {
                 barUnreadable(observed, member);
             } else if (age != null && !Beat.signalsSeal(observed.signal)) {
                 switch (SealRule.decide(evidence(observed, age), grace, deference, now)) {

@@ -15,7 +15,6 @@ import lamplighter.protocol.time.Spans;
  * <p>It runs while this node lists the beats or reads the roster, starts again after each outage, and runs more slowly the more calls fail.
  */
 final class WorkingTime {
-    
 
     private static final int POINTS_KEPT = 512;
 

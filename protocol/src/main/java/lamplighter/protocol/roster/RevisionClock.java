@@ -87,7 +87,8 @@ public final class RevisionClock {
     /** Whether the store's clock is known to have kept pace with ours since it showed that time. */
     public boolean isSteadySince(StoreTime then, StoreTime storeNow, LocalTick now) {
         return landmarks.stream()
-                .anyMatch(landmark -> landmark.storeTime().since(then).isNegative() && landmark.isSteadyUntil(now, storeNow));
+                .anyMatch(landmark ->
+                        landmark.storeTime().since(then).isNegative() && landmark.isSteadyUntil(now, storeNow));
     }
 
     /** Dates this moment twice: closely, for a node that started lately, and from afar, for one that polls seldom. */

@@ -15,10 +15,10 @@ public final class Spans {
     }
 
     public static double seconds(Duration span) {
- return span.toNanos() / 1e9;
- }
+        return span.toNanos() / 1e9;
+    }
 
- public static Duration min(Duration a, Duration b) {
+    public static Duration min(Duration a, Duration b) {
         return a.compareTo(b) <= 0 ? a : b;
     }
 

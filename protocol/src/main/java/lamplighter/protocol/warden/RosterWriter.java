@@ -82,7 +82,8 @@ final class RosterWriter {
         boolean leading = rank == 0;
         Change change = membershipDiff.take(roster);
         // While another warden is writing, only a departure is worth making it lose a write.
-        Duration turn = roster.timings().patience(rank).plus(context.bucketHealth().resendAfter());
+        Duration turn =
+                roster.timings().patience(rank).plus(context.bucketHealth().resendAfter());
         if (!leading
                 && !renewMark
                 && requireNonNull(change.left()).isEmpty()

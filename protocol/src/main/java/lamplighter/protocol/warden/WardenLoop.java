@@ -108,8 +108,8 @@ final class WardenLoop {
         alarm.cancel();
         alarm = next == null ? Scheduler.Timer.NONE : context.at(next, this::reviewSoon);
 
-        LocalTick markDue = actingRank() == 0 ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD)
-                : takeover.markDue();
+        LocalTick markDue =
+                actingRank() == 0 ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD) : takeover.markDue();
         // A warden that can no longer list knows of no progress.
         boolean renewMark =
                 context.elapsed(markDue, timings.patience(rank)) && !context.elapsed(listedAt, Timings.MARK_LATE);

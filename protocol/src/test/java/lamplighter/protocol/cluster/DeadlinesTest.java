@@ -13,7 +13,8 @@ class DeadlinesTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 2000, 12_000, 20_000})
     void theReferenceFleetKeepsBothWithAnyLease(long leaseMillis) {
-        assertThat(of(Settings.DEFAULT.withLeaseMillis(leaseMillis), 600, SLOTS).objection()).isEmpty();
+        assertThat(of(Settings.DEFAULT.withLeaseMillis(leaseMillis), 600, SLOTS).objection())
+                .isEmpty();
     }
 
     @Test
@@ -21,7 +22,8 @@ class DeadlinesTest {
         Deadlines usual = of(Settings.DEFAULT, 600, SLOTS);
 
         assertThat(of(Settings.DEFAULT, 600, 4 * SLOTS).missesMoreThan(usual)).isTrue();
-        assertThat(of(Settings.DEFAULT.withBudget(1000), 600, SLOTS).missesMoreThan(usual)).isTrue();
+        assertThat(of(Settings.DEFAULT.withBudget(1000), 600, SLOTS).missesMoreThan(usual))
+                .isTrue();
         assertThat(of(Settings.DEFAULT.withBudget(100), 3, 12).objection()).isEmpty();
     }
 
@@ -30,8 +32,10 @@ class DeadlinesTest {
         String objection = of(Settings.DEFAULT, 600, 4 * SLOTS).objection().orElseThrow();
         int budget = Integer.parseInt(objection.substring(objection.lastIndexOf('=') + 1));
 
-        assertThat(of(Settings.DEFAULT.withBudget(budget), 600, 4 * SLOTS).objection()).isEmpty();
-        assertThat(of(Settings.DEFAULT.withBudget(budget - 100), 600, 4 * SLOTS).objection()).isPresent();
+        assertThat(of(Settings.DEFAULT.withBudget(budget), 600, 4 * SLOTS).objection())
+                .isEmpty();
+        assertThat(of(Settings.DEFAULT.withBudget(budget - 100), 600, 4 * SLOTS).objection())
+                .isPresent();
     }
 
     @Test
@@ -39,8 +43,10 @@ class DeadlinesTest {
         Deadlines grown = of(Settings.DEFAULT, 3000, SLOTS);
 
         assertThat(grown.objection()).isPresent();
-        assertThat(of(Settings.DEFAULT.withWitness(true), 3000, SLOTS).missesMoreThan(grown)).isFalse();
-        assertThat(of(Settings.DEFAULT.withBudget(3500), 3000, SLOTS).missesMoreThan(grown)).isFalse();
+        assertThat(of(Settings.DEFAULT.withWitness(true), 3000, SLOTS).missesMoreThan(grown))
+                .isFalse();
+        assertThat(of(Settings.DEFAULT.withBudget(3500), 3000, SLOTS).missesMoreThan(grown))
+                .isFalse();
     }
 
     private static Deadlines of(Settings settings, int boxes, int slots) {

@@ -45,7 +45,8 @@ class SealRuleTest {
 
     @Test
     void aFractionOfASecondIsLeftToTheWatch() {
-        var evidence = new SealRule.Evidence(SEEN.at(stamp(1007)), seconds(7.4), AMPLE, AMPLE, null, LocalTick.LONG_AGO);
+        var evidence =
+                new SealRule.Evidence(SEEN.at(stamp(1007)), seconds(7.4), AMPLE, AMPLE, null, LocalTick.LONG_AGO);
 
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(7.3))).isEqualTo(new SealRule.Wait(at(7.4)));
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(7.4))).isInstanceOf(SealRule.Seal.class);
@@ -54,7 +55,8 @@ class SealRuleTest {
     @ParameterizedTest
     @CsvSource({"2.9, 60, false", "60, 1.4, false", "3, 1.5, true"})
     void aBoxIsSparedUntilItHasHadItsChanceAndNoOthersAreComingBack(double missed, double lull, boolean sealed) {
-        var evidence = new SealRule.Evidence(SEEN.at(stamp(1100)), LEASE, seconds(missed), seconds(lull), null, LocalTick.LONG_AGO);
+        var evidence = new SealRule.Evidence(
+                SEEN.at(stamp(1100)), LEASE, seconds(missed), seconds(lull), null, LocalTick.LONG_AGO);
 
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(100)) instanceof SealRule.Seal)
                 .isEqualTo(sealed);
@@ -63,7 +65,8 @@ class SealRuleTest {
     @ParameterizedTest
     @CsvSource({"0.9, false", "1, true", "60, true"})
     void anUnreadBeatIsReadOnceItIsOverdueAndNeverSealed(double missed, boolean read) {
-        var evidence = new SealRule.Evidence(SEEN.at(stamp(1100)), null, seconds(missed), AMPLE, null, LocalTick.LONG_AGO);
+        var evidence =
+                new SealRule.Evidence(SEEN.at(stamp(1100)), null, seconds(missed), AMPLE, null, LocalTick.LONG_AGO);
 
         assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(100)))
                 .isEqualTo(read ? new SealRule.ReadBody() : new SealRule.Wait(null));
@@ -83,19 +86,25 @@ class SealRuleTest {
         BeatAge listed = BeatAge.first(TAG, stamp(1000), stamp(1009), at(9));
 
         assertThat(decide(listed, 9)).isEqualTo(new SealRule.Wait(at(17)));
-        assertThat(decide(listed.continuing(BeatAge.handedOn(written, seen)), 9)).isInstanceOf(SealRule.Seal.class);
+        assertThat(decide(listed.continuing(BeatAge.handedOn(written, seen)), 9))
+                .isInstanceOf(SealRule.Seal.class);
     }
 
     @Test
     void aVersionThatWentBackHasTheLongestLeaseWhateverIsProvedOfIt() {
-        BeatAge old = BeatAge.first(new ETag("old"), stamp(900), stamp(1001), at(1)).after(SEEN, at(1));
+        BeatAge old =
+                BeatAge.first(new ETag("old"), stamp(900), stamp(1001), at(1)).after(SEEN, at(1));
         BeatAge proof = BeatAge.first(new ETag("old"), stamp(900), stamp(1001), at(-100));
 
         assertThat(decide(old.continuing(proof), 10)).isEqualTo(new SealRule.Wait(at(21)));
     }
 
     private static SealRule.Decision decide(BeatAge age, double now) {
-        return SealRule.decide(new SealRule.Evidence(age, LEASE, AMPLE, AMPLE, null, LocalTick.LONG_AGO), GRACE, Duration.ZERO, at(now));
+        return SealRule.decide(
+                new SealRule.Evidence(age, LEASE, AMPLE, AMPLE, null, LocalTick.LONG_AGO),
+                GRACE,
+                Duration.ZERO,
+                at(now));
     }
 
     private static Duration seconds(double seconds) {

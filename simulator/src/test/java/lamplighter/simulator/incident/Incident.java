@@ -69,7 +69,8 @@ abstract class Incident {
 
     /** An empty bucket, and no machine running yet. */
     void build(int boxes, int edges, int hostnames, Settings settings, Set<StoreQuirk> quirks) {
-        var world = new World(Long.getLong("seed", 7), System.getProperty("trace") == null ? null : System.out::println);
+        var world =
+                new World(Long.getLong("seed", 7), System.getProperty("trace") == null ? null : System.out::println);
         fleet = new SimulatedFleet(
                 world, FleetSpec.of(boxes, edges, hostnames, CatalogHead.MAX_SLOTS, settings, quirks));
         history = Checker.installAll(fleet);

@@ -106,7 +106,9 @@ class StormsTest extends Incident {
         settleAQuarterFleet();
         outageIntoABrownOut(45);
         String pool = wardens().getFirst().pool();
-        fleet.boxes().stream().filter(box -> box.pool().equals(pool)).forEach(box -> box.uplink().cut(FOR_GOOD));
+        fleet.boxes().stream()
+                .filter(box -> box.pool().equals(pool))
+                .forEach(box -> box.uplink().cut(FOR_GOOD));
 
         runFor(110);
 
@@ -117,19 +119,24 @@ class StormsTest extends Incident {
     void aSiteThatLosesOnlyTheBucketIsServedAgainAsSoonAsOneThatDies() {
         double afterDeath = secondsToRebindASite(Machine::powerOff);
 
-        assertThat(secondsToRebindASite(machine -> machine.uplink().cut(FOR_GOOD))).isLessThan(afterDeath + 1);
+        assertThat(secondsToRebindASite(machine -> machine.uplink().cut(FOR_GOOD)))
+                .isLessThan(afterDeath + 1);
     }
 
     /** Strikes the first warden's site, with its edge, and waits until every slot is served through another's. */
     private double secondsToRebindASite(Consumer<Machine> strike) {
         open(30, 3, 120, Settings.DEFAULT);
         String pool = wardens().getFirst().pool();
-        EdgeMachine spared = fleet.edges().stream().filter(edge -> !edge.pool().equals(pool)).findFirst().orElseThrow();
+        EdgeMachine spared = fleet.edges().stream()
+                .filter(edge -> !edge.pool().equals(pool))
+                .findFirst()
+                .orElseThrow();
         Stream.<Machine>concat(fleet.boxes().stream(), fleet.edges().stream())
                 .filter(machine -> machine.pool().equals(pool))
                 .forEach(strike);
         long began = fleet.world().now();
-        runUntil(() -> IntStream.range(0, 120).allMatch(slot -> !history.owner(slot).agent().machine().pool().equals(pool)));
+        runUntil(() -> IntStream.range(0, 120)
+                .allMatch(slot -> !history.owner(slot).agent().machine().pool().equals(pool)));
         runFor(0.2);
         var served = new AtomicInteger();
         for (int number = 0; number < 120; number++) {
@@ -159,7 +166,9 @@ class StormsTest extends Incident {
         fleet.store().table().watch(new ObjectTable.Watcher() {
             @Override
             public void written(Uplink writer, String key, StoredObject before, StoredObject after) {
-                fleet.boxes().stream().filter(box -> box.uplink() == writer && key.equals(wanted)).forEach(act);
+                fleet.boxes().stream()
+                        .filter(box -> box.uplink() == writer && key.equals(wanted))
+                        .forEach(act);
             }
 
             @Override
