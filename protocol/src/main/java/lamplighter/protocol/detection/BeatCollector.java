@@ -6,6 +6,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.time.Spans;
 
 /**
  * Deletes the beats of boxes that are long gone, so that the listing stays the size of the live fleet.
@@ -40,8 +41,9 @@ public final class BeatCollector {
 
     private static boolean isGarbage(ObservedBeat observed) {
         // A marked beat is still there if its delete was lost, or a second copy of the mark has put it back.
+        // A newcomer under that name has taken it over by then, and so meets no second delete.
         Duration keep =
-                observed.signal == BoxState.COLLECTED.signal() ? Timings.LONGEST_LEASE.dividedBy(2) : KEEP_SEALED;
+                observed.signal == BoxState.COLLECTED.signal() ? Spans.times(Timings.LONGEST_LEASE, 1.5) : KEEP_SEALED;
         return Beat.signalsSeal(observed.signal)
                 && observed.age != null
                 && observed.age.byTheStore().compareTo(keep) > 0
