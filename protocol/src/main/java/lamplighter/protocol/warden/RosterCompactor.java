@@ -74,7 +74,7 @@ final class RosterCompactor {
                 RosterHead.SNAPSHOTS,
                 page -> page.entries().stream()
                         .filter(entry ->
-                                RosterHead.Snapshot.epochOfKey(entry.key()).orElse(0) < epoch)
+                                RosterHead.Snapshot.epochOfKey(entry.key()).orElse(epoch) < epoch)
                         .forEach(entry -> context.bucket().delete(entry.key(), _ -> {})));
     }
 }

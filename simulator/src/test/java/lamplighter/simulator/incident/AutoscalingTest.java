@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.membership.Beat;
@@ -18,6 +19,11 @@ class AutoscalingTest extends Incident {
     void namesThatHaveComeAndGoneLeaveNothingBehind() {
         open(6, 0, 12, Settings.DEFAULT);
 
+        complete(fleet.operator().set("budget", settings -> settings.withBudget(3001)));
+        List<String> others = fleet.store().table().keysUnder(RosterHead.SNAPSHOTS).stream()
+                .filter(key -> RosterHead.Snapshot.epochOfKey(key).isEmpty())
+                .toList();
+
         for (int name = 0; name < NAMES; name++) {
             BoxMachine box = fleet.addBox("cloud-a", 1);
             Runnable leave = name % 4 == 0 ? box::powerOff : () -> box.terminate(() -> {});
@@ -28,7 +34,9 @@ class AutoscalingTest extends Incident {
 
         assertThat(count(Event.JOINED)).isGreaterThan(NAMES * 9L / 10);
         assertThat(fleet.store().table().keysUnder(Beat.PREFIX)).hasSize(6);
-        assertThat(fleet.store().table().keysUnder(RosterHead.SNAPSHOTS)).hasSizeLessThan(10);
+        assertThat(fleet.store().table().keysUnder(RosterHead.SNAPSHOTS))
+                .hasSizeLessThan(10)
+                .containsAll(others);
         assertThat(fleet.store().table().peek(RosterHead.KEY).body()).hasSizeLessThan(8192);
         everythingIsServed();
     }
