@@ -1,8 +1,19 @@
 package lamplighter.protocol.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.time.Spans;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +58,33 @@ class DeadlinesTest {
                 .isFalse();
         assertThat(of(Settings.DEFAULT.withBudget(3500), 3000, SLOTS).missesMoreThan(grown))
                 .isFalse();
+    }
+
+    @Test
+    void theDocsShowTheSum() throws IOException {
+        String docs = Files.readString(Path.of("../docs/how-it-works.md"));
+        List<Deadlines> fleets = List.of(of(Settings.DEFAULT, 600, SLOTS), of(Settings.DEFAULT, 3000, SLOTS));
+        var rows = new ArrayList<String>();
+        for (Deadlines.Step step : Deadlines.Step.values()) {
+            if (step == Deadlines.Step.CLAIMS) {
+                rows.add(row(fleets, Deadlines::known));
+            }
+            rows.add(row(
+                    fleets,
+                    (fleet, trouble) -> requireNonNull(fleet.steps(trouble).get(step))));
+        }
+        rows.add(row(fleets, Deadlines::rebound));
+
+        assertThat(docs.replace("**", ""))
+                .as("the rows end thus:%n%s", String.join("", rows))
+                .containsSubsequence(rows);
+    }
+
+    private static String row(List<Deadlines> fleets, BiFunction<Deadlines, Deadlines.Case, Duration> cell) {
+        return fleets.stream()
+                .flatMap(fleet -> Stream.of(Deadlines.Case.values()).map(trouble -> cell.apply(fleet, trouble)))
+                .map(span -> Spans.text(span).replace(" s", ""))
+                .collect(Collectors.joining(" | ", "| ", " |\n"));
     }
 
     private static Deadlines of(Settings settings, int boxes, int slots) {

@@ -73,7 +73,7 @@ class BeatWentBackTest extends Incident {
     }
 
     @Test
-    void norByALookoutThatBecomesAWarden() {
+    void norByABoxThatTakesOver() {
         cutOff();
         wardens().forEach(Machine::powerOff);
         long shifts = count(Event.WARDEN_ON_DUTY);
@@ -86,12 +86,13 @@ class BeatWentBackTest extends Incident {
     }
 
     @Test
-    void norByALookoutThatSawItEvicted() {
+    void norByOneThatTakesOverAndSeesItEvicted() {
         cutOff();
         wardens().forEach(Machine::powerOff);
         runFor(0.5);
         long lists = count(Call.LIST);
-        runUntil(() -> count(Call.LIST) >= lists + bystanders().size() - 1); // Every lookout sees the newer beat.
+        runUntil(() ->
+                count(Call.LIST) >= lists + bystanders().size() - 1); // Every box that takes over sees the newer beat.
         runFor(0.5);
         putBack();
         fleet.operator().evict(box.name());

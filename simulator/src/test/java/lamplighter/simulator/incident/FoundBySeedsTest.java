@@ -131,7 +131,7 @@ class FoundBySeedsTest extends Incident {
     }
 
     @Test
-    void wardensThatDieAfterOnePulseDoNotCostAnElection() {
+    void wardensThatDieJustAfterAnOutageCostLittle() {
         open(8, 0);
         BoxMachine dead = bystanders().getFirst();
         IncarnationHistory life = lifeOf(dead);
@@ -146,7 +146,7 @@ class FoundBySeedsTest extends Incident {
     }
 
     @Test
-    void wardensThatEachDieAfterOnePulseDoNotPutOffASeal() {
+    void wardensThatEachDieAfterOneWriteDoNotPutOffASeal() {
         open(8, 0);
         BoxMachine dead = bystanders().getFirst();
         BoxMachine survivor = bystanders().getLast();
@@ -156,7 +156,7 @@ class FoundBySeedsTest extends Incident {
         runFor(60);
 
         wardens().forEach(Machine::powerOff);
-        survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every election.
+        survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every race for the roster.
         fleet.store().table().watch(new ObjectTable.Watcher() {
             @Override
             public void written(Uplink writer, String key, StoredObject before, StoredObject after) {
@@ -278,7 +278,7 @@ class FoundBySeedsTest extends Incident {
         List<IncarnationHistory> dead = others.stream().map(this::lifeOf).toList();
         fleet.store().throttle(9, seconds(30));
         runFor(30);
-        survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every election.
+        survivor.uplink().delayRequests("put roster", seconds(1.5), FOR_GOOD); // It loses every race for the roster.
 
         others.forEach(Machine::powerOff);
         fleet.store().table().stepClock(seconds(60)); // So that no beat can be dated.
@@ -315,7 +315,7 @@ class FoundBySeedsTest extends Incident {
     void aJoinerThatWasSealedUnadmittedIsNotAdmittedSecondsLater() {
         open(3, 0);
         fleet.boxes().forEach(box -> box.uplink().delayRequests("put roster", FOR_GOOD, seconds(10)));
-        runFor(7); // Each warden is now waiting for its pulse.
+        runFor(7); // Each warden is now waiting for its write of the mark.
         BoxMachine joiner = fleet.addBox(owner().pool(), 1);
         runUntil(() -> lifeOf(joiner) != null);
         IncarnationHistory life = lifeOf(joiner);

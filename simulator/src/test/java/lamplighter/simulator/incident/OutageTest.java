@@ -69,7 +69,7 @@ class OutageTest extends Incident {
     /** A listing that it handles on waking is old, and must not make the beats that followed it look rolled back. */
     @ParameterizedTest
     @ValueSource(doubles = {5.5, 7.65})
-    void aLookoutThatWakesAloneSealsAtOnce(double pausedAfter) {
+    void aBoxThatWakesAloneSealsAtOnce(double pausedAfter) {
         open(8, 0, 8, lease(20));
         runFor(60);
         BoxMachine survivor = bystanders().getFirst();
