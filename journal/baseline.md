@@ -58,7 +58,7 @@ All were measured by the drill of the newer side. The host was sometimes busy.
 | New edge, the slowest | 6.7 | 3.4 | 5.8 | 2.6 | 5.0 | 3.0 |
 | Failed requests of 330,000 | 8,146 | 11,810 | 10,178 | 11,213 | 11,437 | 10,909 |
 
-Failed requests have now been higher than the baseline's in five pairs of six, and that is unexplained.
+Failed requests were higher than the baseline's in five pairs of six. That came from [which hot hostnames died](failed-requests.md).
 
 | three runs each | 0.2.0 | 0.3.0 (5852315; b658d80 for outages) |
 |---|---|---|
