@@ -36,6 +36,7 @@ Seeds count up from 101. Dark times are pooled. "Lost" is as above.
 |---|---|---|---|---|---|
 | `deaths` | 2 | 7.76 / 8.74 | 4,224; 8.68 | 0 | |
 | `deaths-then-pool`, singles | 4 | 7.89 / 9.06 | 16,482; 7.72 | 0 | |
+| `deaths-at-peak` | 2 | 7.72 / 10.72 | 1,510; 8.65 | **21,584** | 70% of 5,483 and of 3,823 requests a second |
 | `app-mix-deaths` | 3 | 8.91 / 12.27 | 8,452 and 205 long; 7.84 | 0 | 8.04 / 10.97 beyond the app's start |
 | `crashes-then-site`, crashes | 2 | 1.03 / 2.60 | 77; 0.95 | 0 | |
 | The same, the site and its edge | 2 | 10.40 / 14.99 | 15,437; 9.96 | 0 | All rebound in 15.2 and 13.1 |
@@ -64,6 +65,8 @@ On separate machines, with every box a process with its guard, in three sites 3,
 - **Some scenarios still do.** `outages`, `deploy` and the full `deaths-in-commit-storm` saturated 8 cores for half the run or more, and in `outages` 0.3.0 then sealed 75 and 2 healthy boxes.
   Three drills at once on 32 cores broke no promise, but each fell over a second behind. Give those scenarios a large machine, one at a time.
 - **Edges started on one core never warmed up.** Their peak read 1,965 requests a second. Warmed on all cores and then confined, it is 8,500 to 11,800.
+- **That peak could not be kept up.** It was taken with 192 reads open, which lets an edge batch. At a fixed rate of 70% of it, the edges built a backlog that they never cleared, and the drill fell
+  11 to 18 s behind, with full probing or a sixth of it. The peak is now the highest fixed rate that holds for 3 s, and the drill stays within 1 s.
 - **Probes killed apps.** One every 100 ms through each edge piled up while an app started, and 0.3.0 took the overflow of a listen queue for a crash. That is a fault of 0.3.0's, but the
   load was the drill's. Probes beside an open one now back off.
 - **Brief probes cannot time a hold.** Those for a silent box gave up after 2 s. An edge that holds requests would have seen only abandoned ones, so each now waits as a client would.

@@ -88,7 +88,8 @@ final class BringUp {
                                 throw new DrillFailure(edge.name() + " started, but does not serve");
                             }
                         })
-                        .toList(), /* atOnce= */ 1);
+                        .toList(),
+                /* atOnce= */ 1);
         List<String> unbound = stage.observer().awaitBound(hostnames, Time.now() + LONGEST_WAIT);
         if (!unbound.isEmpty()) {
             throw new DrillFailure("the edges show no owner for %,d hostnames, such as %s"
