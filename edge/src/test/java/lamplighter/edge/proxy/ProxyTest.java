@@ -243,6 +243,21 @@ class ProxyTest implements Routing {
         assertThat(reply.headers().firstValue("Lamplighter-Refused")).isEmpty();
     }
 
+    @Test
+    void aReadNeverReturnsToABoxThatMayHaveSeenIt() throws Exception {
+        start();
+        settings = settings.withRetryReads(true);
+        Decision.Forward firstAgain = box("doomed", 3, this::serve);
+        Decision.Forward[] second = new Decision.Forward[1];
+        second[0] = box("second", 2, _ -> {
+            decision = firstAgain;
+            relay.abandon(Proxy.upstream(second[0].owner()));
+        });
+
+        assertThat(sendToABoxThatDies("GET", second[0]).statusCode()).isEqualTo(502);
+        assertThat(served).isEmpty();
+    }
+
     private HttpResponse<String> sendToABoxThatDies(String method, Decision afterwards) throws Exception {
         var arrived = new CompletableFuture<Exchange>();
         Decision.Forward doomed = box("doomed", 1, arrived::complete);

@@ -1,5 +1,7 @@
 package lamplighter.protocol.routing;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -44,8 +46,9 @@ public abstract class RoutedRequest {
     private boolean awaiting;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
 
-    private int resends;
-    private Decision.@Nullable Forward droppedBy;
+    /** The incarnations that may have given the request to an app. None gets it again. */
+    private List<String> droppedBy = List.of();
+
     private LocalTick droppedAt = LocalTick.LONG_AGO;
 
     protected RoutedRequest(String hostname, Routing routing, HeldRequests held) {
@@ -99,11 +102,10 @@ public abstract class RoutedRequest {
      * @return whether it is kept for another owner; if not, the caller fails it
      */
     protected final boolean dropped(boolean isRead) {
-        if (!isRead || !routing.settings().retryReads() || resends == MOST_RESENDS) {
+        if (!isRead || !routing.settings().retryReads() || droppedBy.size() == MOST_RESENDS) {
             return false;
         }
-        resends++;
-        droppedBy = tried;
+        droppedBy = Stream.concat(droppedBy.stream(), Stream.of(requireNonNull(tried).owner().incarnation())).toList();
         droppedAt = scheduler().now();
         route();
         return true;
@@ -118,8 +120,7 @@ public abstract class RoutedRequest {
     private void act(Decision decision) {
         switch (decision) {
             case Decision.Forward route -> {
-                if (droppedBy != null
-                        && route.owner().incarnation().equals(droppedBy.owner().incarnation())) {
+                if (droppedBy.contains(route.owner().incarnation())) {
                     awaitSuspicion(route);
                 } else if (place != null && !chargeConnection(route.owner().incarnation(), route.app())) {
                     // After an outage an app may have more requests held than its share. They go in turn.
@@ -214,7 +215,7 @@ public abstract class RoutedRequest {
 
     private void giveUp(Refusal reason) {
         stopWaiting();
-        if (droppedBy == null) {
+        if (droppedBy.isEmpty()) {
             refuse(reason);
         } else {
             fail();
