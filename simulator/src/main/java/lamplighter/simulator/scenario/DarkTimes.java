@@ -20,16 +20,23 @@ import lamplighter.simulator.store.Uplink;
 
 /**
  * Times the hostnames of boxes that were struck: until each is rebound, and until a probe through each edge succeeds.
- * One hostname stands for its slot. Probes are sent at a fixed rate, whether or not answers come.
+ * One hostname stands for its slot.
  */
 final class DarkTimes implements History {
     private static final long PROBE_GAP = 100 * MILLISECOND;
+
+    /** The first probe may be lost with its box. A later one is held until it can be served, and more would fill the edge. */
+    private static final long RESEND_GAP = 1000 * MILLISECOND;
+
+    private static final int MOST_UNANSWERED = 3;
 
     private final class Probe {
         final EdgeMachine edge;
         final String hostname;
         final long since = fleet.world().now();
         long servedAt = -1;
+        long sentAt;
+        int unanswered;
 
         Probe(EdgeMachine edge, String hostname) {
             this.edge = edge;
@@ -38,11 +45,16 @@ final class DarkTimes implements History {
 
         void send() {
             if (servedAt < 0 && edge.isPowered()) {
-                edge.request(hostname, false, answer -> {
-                    if (servedAt < 0 && answer instanceof Answer.Served) {
-                        servedAt = fleet.world().now();
-                    }
-                });
+                if (unanswered < MOST_UNANSWERED && (unanswered == 0 || fleet.world().now() - sentAt >= RESEND_GAP)) {
+                    unanswered++;
+                    sentAt = fleet.world().now();
+                    edge.request(hostname, false, answer -> {
+                        unanswered--;
+                        if (servedAt < 0 && answer instanceof Answer.Served) {
+                            servedAt = fleet.world().now();
+                        }
+                    });
+                }
                 fleet.world().timeline().at(fleet.world().now() + PROBE_GAP, this::send);
             }
         }
