@@ -373,6 +373,7 @@ final class BoxSession {
                 deadline = context.at(due, this::check);
             } else {
                 drop();
+                noteDial(false); // Or it would count as reached until the next dial has timed out.
                 listener.lost(BoxSession.this);
             }
         }

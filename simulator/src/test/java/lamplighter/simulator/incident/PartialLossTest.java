@@ -100,6 +100,18 @@ class PartialLossTest extends Incident {
     }
 
     @Test
+    void aLargePoolStaysUnreachableWhileItsLinksAreGivenUpAndRedialled() {
+        open(150, 2, 300, Settings.DEFAULT);
+        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _, _) -> {});
+        List<BoxMachine> pool = poolOf(owner());
+        lose(Loss.BOTH_WAYS, fleet.edges(), pool);
+
+        runFor(40);
+
+        assertThat(count(Event.STATE_CHANGED)).isEqualTo(pool.size());
+    }
+
+    @Test
     void nothingMovesWhenTheOnlyEdgePausesOrRestarts() {
         openWithTraffic(1);
         edge().pause(seconds(20));
