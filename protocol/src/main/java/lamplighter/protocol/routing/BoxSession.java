@@ -58,7 +58,10 @@ final class BoxSession {
     /** A link that leaves a hint unanswered for this long is given up, once the last word has run out. */
     private static final Duration UNANSWERED = Duration.ofSeconds(3);
 
-    private static final Duration TRIAL_TIMEOUT = Duration.ofMillis(1500);
+    private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(3);
+    /** A new edge shakes hands with every box at once, on code that is not yet compiled. That is no box's fault. */
+    private static final Duration FIRST_CONTACT = Duration.ofSeconds(15);
+
     private static final Duration TRIAL_GAP = Duration.ofSeconds(2);
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
@@ -78,6 +81,7 @@ final class BoxSession {
     private volatile boolean hasAnswered;
     private @Nullable Connection connection;
     private boolean started;
+    private LocalTick startedAt = LocalTick.LONG_AGO;
     private Duration retry = FIRST_RETRY;
     private LocalTick nextAsk = LocalTick.LONG_AGO;
     private long epoch;
@@ -127,6 +131,10 @@ final class BoxSession {
         return lastDialFailed || (isLinked() && silence.isSuspected());
     }
 
+    boolean wasEverReached() {
+        return !dialSucceededAt.equals(LocalTick.LONG_AGO);
+    }
+
     boolean tookConnectionSince(LocalTick moment) {
         return !dialSucceededAt.isBefore(moment);
     }
@@ -134,6 +142,7 @@ final class BoxSession {
     void start() {
         if (!started) {
             started = true;
+            startedAt = context.now();
             connect();
         }
     }
@@ -239,6 +248,7 @@ final class BoxSession {
 
     private void tryDial(Runnable ended) {
         dialling = true;
+        LocalTick began = context.now();
         Consumer<Boolean> outcome = scope.whileOpen(this::trialEnded);
         TrialDial.start(
                 outer.scheduler(),
@@ -248,6 +258,9 @@ final class BoxSession {
                 TRIAL_TIMEOUT.plus(SilenceDetector.TICK.multipliedBy(pacer.extraPatience())),
                 succeeded -> {
                     ended.run();
+                    if (succeeded) {
+                        pacer.dialled(outer.now().since(began), outer.now());
+                    }
                     outcome.accept(succeeded);
                 });
     }
@@ -265,7 +278,7 @@ final class BoxSession {
     }
 
     private void noteDial(boolean succeeded) {
-        lastDialFailed = !succeeded;
+        lastDialFailed = !succeeded && (wasEverReached() || context.elapsed(startedAt, FIRST_CONTACT));
         if (succeeded) {
             dialSucceededAt = context.now();
         }
@@ -353,8 +366,10 @@ final class BoxSession {
                 answered = word.hint();
                 hintsSent.headMap(answered).clear();
                 silence.answered(first ? null : now.since(asked));
-                if (!first) {
-                    pacer.answered(now.since(asked));
+                if (first) {
+                    pacer.dialled(now.since(asked), now);
+                } else {
+                    pacer.answered(now.since(asked), now);
                 }
             }
             if (!wasUsable && !silence.isSuspected() && now.isBefore(until)) {

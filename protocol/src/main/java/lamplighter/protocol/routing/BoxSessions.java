@@ -62,6 +62,10 @@ final class BoxSessions {
         return roster;
     }
 
+    boolean isStrained(LocalTick now) {
+        return pacer.isStrained(now);
+    }
+
     void tick(LocalTick now) {
         int withTraffic = 0;
         for (BoxSession session : sessions.values()) {

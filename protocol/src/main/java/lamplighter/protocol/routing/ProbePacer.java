@@ -1,6 +1,7 @@
 package lamplighter.protocol.routing;
 
 import java.time.Duration;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 
 /**
@@ -8,7 +9,7 @@ import lamplighter.protocol.time.Spans;
  *
  * <p>An overloaded edge or network makes every box look silent. Pings, handshakes and moves would then add to the load
  * that caused them. So the edge grows more patient as its usual round trip grows. A dead box gives no round trips, and so
- * does not slow the search for it.
+ * does not slow the search for it. While answers are very slow, the edge cannot tell who is at fault, and accuses nobody.
  */
 final class ProbePacer {
     /** A box that has traffic, and has answered none of it for this many ticks, is pinged. */
@@ -25,13 +26,36 @@ final class ProbePacer {
     private static final int TIMES_THE_EXCESS = 4;
     private static final double WEIGHT_OF_NEWEST = 1 / 32.0;
 
+    private static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
+    private static final Duration SLOW_DIAL = Duration.ofSeconds(1);
+    private static final double MOST_SLOW_DIALS = 0.1;
+    private static final Duration STRAIN_REMEMBERED = Duration.ofSeconds(10);
+
     private double roundTripNanos;
+    private double slowDialShare;
+    private LocalTick strainedUntil = LocalTick.LONG_AGO;
     private int pingEvery = PING_EVERY;
     private int trials;
 
-    void answered(Duration roundTrip) {
+    void answered(Duration roundTrip, LocalTick now) {
         roundTripNanos +=
                 WEIGHT_OF_NEWEST * (Spans.min(roundTrip, LONGEST_SAMPLE).toNanos() - roundTripNanos);
+        if (Math.min(roundTripNanos, (double) roundTrip.toNanos()) > SLOW_ROUND_TRIP.toNanos()) {
+            strainedUntil = now.plus(STRAIN_REMEMBERED);
+        }
+    }
+
+    /** A new connection has worked. Handshakes feel a shortage of CPU long before pings do. */
+    void dialled(Duration took, LocalTick now) {
+        boolean slow = took.compareTo(SLOW_DIAL) > 0;
+        slowDialShare += WEIGHT_OF_NEWEST * ((slow ? 1 : 0) - slowDialShare);
+        if (slow && slowDialShare > MOST_SLOW_DIALS) {
+            strainedUntil = now.plus(STRAIN_REMEMBERED);
+        }
+    }
+
+    boolean isStrained(LocalTick now) {
+        return now.isBefore(strainedUntil);
     }
 
     void boxesWithTraffic(int count) {

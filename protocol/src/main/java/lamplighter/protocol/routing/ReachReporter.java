@@ -117,10 +117,14 @@ final class ReachReporter {
         }
         reviewFault();
         // Of a box that it has yet to call, a new edge can say nothing.
-        triedAll = triedAll || sessions.all().stream().allMatch(BoxSession::hasAnswered);
+        triedAll = triedAll
+                || sessions.all().stream().allMatch(session -> session.wasEverReached() || session.isFailing());
         Set<Integer> nowFailing = numbersOf(BoxSession::isFailing);
         failingCount = nowFailing.size();
-        if (survey != null) {
+        if (sessions.isStrained(context.now())) {
+            survey = null;
+            examined = Set.of();
+        } else if (survey != null) {
             continueSurvey(survey);
         } else if (triedAll && !writing) {
             var inQuestion = new TreeSet<>(nowFailing);

@@ -1,10 +1,10 @@
 package lamplighter.protocol.routing;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -105,7 +105,10 @@ public abstract class RoutedRequest {
         if (!isRead || !routing.settings().retryReads() || droppedBy.size() == MOST_RESENDS) {
             return false;
         }
-        droppedBy = Stream.concat(droppedBy.stream(), Stream.of(requireNonNull(tried).owner().incarnation())).toList();
+        droppedBy = Stream.concat(
+                        droppedBy.stream(),
+                        Stream.of(requireNonNull(tried).owner().incarnation()))
+                .toList();
         droppedAt = scheduler().now();
         route();
         return true;

@@ -73,8 +73,12 @@ public final class SimulatedFleet {
     public void startEdges() {
         for (int i = 0; i < spec.edges(); i++) {
             String pool = spec.pools().get(i % spec.pools().size()).name();
-            edges.add(new EdgeMachine(this, "edge-" + i, pool));
+            addEdge("edge-" + i, pool);
         }
+    }
+
+    public void addEdge(String name, String pool) {
+        edges.add(new EdgeMachine(this, name, pool));
     }
 
     public BoxMachine addBox(String pool, double weight) {

@@ -45,7 +45,8 @@ final class DarkTimes implements History {
 
         void send() {
             if (servedAt < 0 && edge.isPowered()) {
-                if (unanswered < MOST_UNANSWERED && (unanswered == 0 || fleet.world().now() - sentAt >= RESEND_GAP)) {
+                if (unanswered < MOST_UNANSWERED
+                        && (unanswered == 0 || fleet.world().now() - sentAt >= RESEND_GAP)) {
                     unanswered++;
                     sentAt = fleet.world().now();
                     edge.request(hostname, false, answer -> {

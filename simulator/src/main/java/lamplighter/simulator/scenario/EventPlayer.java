@@ -99,7 +99,9 @@ final class EventPlayer {
         fleet.world().trace("FAULT", () -> event.action() + " " + target);
         if (target instanceof BoxMachine box) {
             box.agent().wouldServe().forEach(tenure -> slotsOfLastTargets.add(tenure.slot()));
-            if (FATAL.contains(event.action()) || event.action() == Action.PAUSE || event.action() == Action.CUT_EDGES) {
+            if (FATAL.contains(event.action())
+                    || event.action() == Action.PAUSE
+                    || event.action() == Action.CUT_EDGES) {
                 darkness.watch(box, oneIn, FATAL.contains(event.action()));
             }
         }

@@ -147,6 +147,21 @@ class PartialLossTest extends Incident {
     }
 
     @Test
+    void edgesThatStartTogetherAndShakeHandsSlowlyMoveNothing() {
+        open(90, 0, 300, Settings.DEFAULT);
+        claimsBefore = count(Event.CLAIMED);
+        poolOf(owner()).forEach(box -> box.slowLinks(seconds(1), seconds(1), seconds(12)));
+        fleet.boxes().forEach(box -> box.slowLinks(seconds(0.2), seconds(0.2), seconds(14)));
+        IntStream.range(0, 3).forEach(i -> fleet.addEdge("edge-" + i, owner().pool()));
+        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _, _) -> {});
+
+        runFor(40);
+
+        assertThat(claims()).isZero();
+        everythingIsServed();
+    }
+
+    @Test
     void aLinkThatAFirewallHasForgottenIsReplacedAndNothingMoves() {
         openWithTraffic(2);
         fleet.edges().forEach(owner()::loseConnectionsWith);
