@@ -153,7 +153,10 @@ public final class BeatTable {
      * answers a warden's open connections long before it has accepted everyone's new ones.
      */
     Duration lull(ObservedBeat observed) {
-        return calmSince == null ? Duration.ZERO : silentSince(observed, calmSince);
+        BucketHealth health = context.bucketHealth();
+        return calmSince == null || health.isAway(context.now())
+                ? Duration.ZERO
+                : silentSince(observed, calmSince.orLater(health.returnedAt()));
     }
 
     /** Whether the mark says that the box was beating long after this version was stamped, which has then been put back. */
@@ -169,7 +172,7 @@ public final class BeatTable {
 
     /** The working time from then until its beat was last seen. One slow listing must not make the whole fleet look late. */
     Duration silentSince(ObservedBeat observed, LocalTick since) {
-        return working.between(since, observed.seenAt, context.now());
+        return working.between(since, observed.seenAt);
     }
 
     void saw(ObservedBeat observed, ETag tag, StoreTime stamped, long size, StoreTime storeNow) {

@@ -12,7 +12,8 @@ import lamplighter.protocol.time.Spans;
  * For how long a live box could have got a beat through. After an outage or under a throttle every beat looks late, so
  * silence is measured in this time and not in elapsed time.
  *
- * <p>It runs while this node lists the beats or reads the roster, starts again after each outage, and runs more slowly the more calls fail.
+ * <p>It runs while this node lists the beats or reads the roster, stands still while the bucket is away, and runs more slowly the
+ * more calls fail. It adds up across outages, so a flapping bucket does not put off a seal for ever.
  */
 final class WorkingTime {
 
@@ -23,33 +24,26 @@ final class WorkingTime {
     /** The working time up to each answer. */
     private final TreeMap<LocalTick, Duration> totals = new TreeMap<>();
 
-    private LocalTick returnedAt = LocalTick.LONG_AGO;
-
     WorkingTime(BucketHealth health) {
         this.health = health;
     }
 
     /** An answer speaks for no more than the second before it, and so not for a pause of our own. */
     void answered(LocalTick now) {
-        if (isInterrupted(now)) {
-            returnedAt = health.returnedAt();
-            totals.clear();
-        }
         Map.Entry<LocalTick, Duration> last = totals.lastEntry();
-        if (last == null || !last.getKey().isBefore(now)) {
-            totals.putIfAbsent(last == null ? now.orLater(returnedAt) : last.getKey(), Duration.ZERO);
-            return;
+        if (last == null) {
+            totals.put(now, Duration.ZERO);
+        } else if (last.getKey().isBefore(now) && !health.isAway(now)) {
+            Duration span = Spans.min(now.leftAt(last.getKey().orLater(health.returnedAt())), Timings.BEAT_SLACK);
+            totals.put(now, last.getValue().plus(Spans.times(span, pace())));
         }
-
-        Duration span = Spans.min(now.since(last.getKey()), Timings.BEAT_SLACK);
-        totals.put(now, last.getValue().plus(Spans.times(span, pace())));
         if (totals.size() > POINTS_KEPT) {
             totals.pollFirstEntry();
         }
     }
 
-    Duration between(LocalTick from, LocalTick to, LocalTick now) {
-        if (!from.isBefore(to) || isInterrupted(now)) {
+    Duration between(LocalTick from, LocalTick to) {
+        if (!from.isBefore(to)) {
             return Duration.ZERO;
         }
         Map.Entry<LocalTick, Duration> first = totals.ceilingEntry(from);
@@ -62,9 +56,5 @@ final class WorkingTime {
     /** Chosen so that, whatever share of calls fails, about one live box in 100,000 fails to beat throughout a grace. */
     private double pace() {
         return Math.pow(1 - health.failingShare(), 2);
-    }
-
-    private boolean isInterrupted(LocalTick now) {
-        return health.isAway(now) || !health.returnedAt().equals(returnedAt);
     }
 }

@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -87,6 +88,16 @@ class StormsTest extends Incident {
     }
 
     @Test
+    void anOutageOfWritesAloneSealsNoLiveBox() {
+        open(30, 0, 30, Settings.DEFAULT);
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("put ", FOR_GOOD, seconds(40)));
+
+        runFor(60);
+
+        assertThat(count(Event.SEALED)).isZero();
+    }
+
+    @Test
     void anOutageEndsInABrownOutWhileTheWholeFleetRestarts() {
         settleAQuarterFleet();
         outageIntoABrownOut(45);
@@ -123,14 +134,10 @@ class StormsTest extends Incident {
                 .isLessThan(afterDeath + 1);
     }
 
-    /** Strikes the first warden's site, with its edge, and waits until every slot is served through another's. */
+    /** Strikes the first warden's site, with its edge, and waits until each live edge serves every hostname. */
     private double secondsToRebindASite(Consumer<Machine> strike) {
         open(30, 3, 120, Settings.DEFAULT);
         String pool = wardens().getFirst().pool();
-        EdgeMachine spared = fleet.edges().stream()
-                .filter(edge -> !edge.pool().equals(pool))
-                .findFirst()
-                .orElseThrow();
         Stream.<Machine>concat(fleet.boxes().stream(), fleet.edges().stream())
                 .filter(machine -> machine.pool().equals(pool))
                 .forEach(strike);
@@ -138,14 +145,18 @@ class StormsTest extends Incident {
         runUntil(() -> IntStream.range(0, 120)
                 .allMatch(slot -> !history.owner(slot).agent().machine().pool().equals(pool)));
         runFor(0.2);
+        List<EdgeMachine> edges =
+                fleet.edges().stream().filter(Machine::isPowered).toList();
         var served = new AtomicInteger();
-        for (int number = 0; number < 120; number++) {
-            spared.request(
-                    SimulatedFleet.hostname(number),
-                    false,
-                    answer -> served.addAndGet(answer instanceof Answer.Served ? 1 : 0));
+        for (EdgeMachine edge : edges) {
+            for (int number = 0; number < 120; number++) {
+                edge.request(
+                        SimulatedFleet.hostname(number),
+                        false,
+                        answer -> served.addAndGet(answer instanceof Answer.Served ? 1 : 0));
+            }
         }
-        runUntil(() -> served.get() == 120);
+        runUntil(() -> served.get() == 120 * edges.size());
         return secondsSince(began);
     }
 
