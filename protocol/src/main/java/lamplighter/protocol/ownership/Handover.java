@@ -39,6 +39,7 @@ final class Handover {
     private final Consumer<String> retire;
     private Supplier<@Nullable Reason> why = () -> null;
     private boolean ordered;
+    private boolean byOperator;
     private @Nullable Job queued;
     private boolean hasTurn;
     private @Nullable Reason sentAwayFor;
@@ -53,9 +54,14 @@ final class Handover {
         this.retire = retire;
     }
 
-    /** The roster wants the slot elsewhere. It goes in its turn, if there is still a reason by then. */
-    void request(Supplier<@Nullable Reason> reason) {
+    /**
+     * The roster wants the slot elsewhere. It goes in its turn, if there is still a reason by then.
+     *
+     * @param touched whether an operator has just touched the slot too, as {@code apps move} does ahead of its order
+     */
+    void request(Supplier<@Nullable Reason> reason, boolean touched) {
         why = reason;
+        byOperator |= touched;
         if (tenure.isOpen() && queued == null && !hasTurn && due() != null) {
             queued = ownership.budget().enqueue(Priority.RELEASE, context.now(), _ -> {
                 leaveQueue();
@@ -78,6 +84,7 @@ final class Handover {
             return;
         }
         ordered = isOrdered;
+        byOperator &= why.get() != null;
         Reason reason = current();
         if (reason == null) {
             hasTurn = false;
@@ -127,7 +134,8 @@ final class Handover {
         if (reason == null || reason.urgent()) {
             return reason;
         }
-        return sentAwayFor != null ? sentAwayFor : context.now().isBefore(busyUntil) ? null : reason;
+        Reason named = byOperator ? new Reason(ORDERED.text(), false) : reason;
+        return sentAwayFor != null ? sentAwayFor : context.now().isBefore(busyUntil) ? null : named;
     }
 
     private void waited(boolean quiet) {
@@ -140,7 +148,7 @@ final class Handover {
             context.report(
                     Event.REBALANCING, "keeping slot %d: a move would cut its requests".formatted(tenure.slot()));
             busyUntil = context.now().plus(BUSY_FOR);
-            context.at(busyUntil, () -> request(why));
+            context.at(busyUntil, () -> request(why, false));
             ownership.heirRequests().add(tenure.slot(), this::selfIfStillRebalanced);
         }
         review(ordered);

@@ -171,7 +171,7 @@ public final class Holding implements Tenure {
 
     /** Hands the slot over in its turn, if there is still a reason to by then. */
     void handOver(Supplier<Handover.@Nullable Reason> why) {
-        handover.request(why);
+        handover.request(why, ownership.roster().touchedIn(slot()) > readUnderEpoch);
     }
 
     /** Takes the next step, if no call is under way. */

@@ -155,7 +155,7 @@ public final class AppMove {
             }
             return roster.heirNumber(app.slot()) == target.number()
                     ? Optional.empty()
-                    : Optional.of(Change.touching().withHeirs(new int[] {app.slot(), target.number()}));
+                    : Optional.of(Change.touching(app.slot()).withHeirs(new int[] {app.slot(), target.number()}));
         });
     }
 }

@@ -9,11 +9,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import lamplighter.protocol.Bench;
 import lamplighter.protocol.Desk;
+import lamplighter.protocol.Json;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.status.Traffic;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,24 @@ class AppCommandsTest {
         assertThat(owner()).isEqualTo(others.getLast());
         assertThat(desk.serving(APP).generation()).isEqualTo(generation + 1);
         assertThat(desk.state(APP)).isEqualTo("orders");
+    }
+
+    @Test
+    void aMoveIsRecordedAsTheOperatorsEvenIfItOutrunsItsOrder() {
+        desk.startBoxes("a", "b");
+        Bench.Machine interrupted = bench.machine("interrupted");
+        String from = owner();
+        byte[] before = bench.body(RosterHead.KEY);
+        var _ = AppMove.run(interrupted.context(), APP, null, LIMIT, Progress.NONE);
+        bench.runUntil(() -> Json.decode(bench.body(RosterHead.KEY), RosterHead.class)
+                        .orElseThrow()
+                        .epoch()
+                > Json.decode(before, RosterHead.class).orElseThrow().epoch());
+        interrupted.kill();
+        desk.settle();
+
+        assertThat(owner()).isNotEqualTo(from);
+        assertThat(desk.explain(APP).binding().cause()).contains("an operator moved");
     }
 
     @Test
