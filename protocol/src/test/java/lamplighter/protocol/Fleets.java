@@ -65,7 +65,7 @@ public final class Fleets {
     }
 
     public static Roster place(Roster roster) {
-        return withHeirs(roster, Placement.heirs(roster, fitness(roster), Set.of()));
+        return withHeirs(roster, Placement.heirs(roster, fitness(roster)));
     }
 
     public static Roster withHeirs(Roster roster, int[] pairs) {

@@ -65,6 +65,8 @@ class FormatTest {
                         "drained":{"b2":true},"settings":%s,"halt":"why","floor":4}}]}""".formatted(DEPARTURE, MEMBER, SETTINGS)),
                 new Golden(RosterHead.Step.class, """
                         {"at":1800000000000,"change":{"slots":2,"blanks":{"from":1,"write":"w","at":1800000000000}}}"""),
+                new Golden(RosterHead.Step.class, """
+                        {"at":1800000000000,"change":{"standbys":[0,7,1,-7]}}"""),
                 new Golden(EdgeDirectory.Listing.class, """
                         {"write":"w","edges":[{"name":"e1","pool":"dc","key":"k"}]}"""),
                 new Golden(EdgeDirectory.Listing.class, """

@@ -69,6 +69,7 @@ final class FakeFleet implements Fleet {
                 SlotTable.EMPTY,
                 new TreeSet<>(),
                 List.copyOf(departures),
+                null,
                 null);
     }
 

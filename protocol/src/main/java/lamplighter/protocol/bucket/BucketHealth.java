@@ -118,6 +118,11 @@ public final class BucketHealth {
         spellEnds = throttlingUntil.orLater(now).plus(SHORTEST_MEMORY);
     }
 
+    /** The fleet is about to fill a slow bucket with moves, so beats slow down without waiting to be refused. */
+    public void expectThrottling(LocalTick now) {
+        throttlingUntil = throttlingUntil.orLater(now.plus(SHORTEST_MEMORY));
+    }
+
     public Duration latency() {
         return Duration.ofNanos((long) latencyNanos);
     }
@@ -138,7 +143,11 @@ public final class BucketHealth {
 
     /** Whether it is slow or throttling, as in a brown-out. */
     public boolean strained(LocalTick now) {
-        return throttling(now) || latency().compareTo(SLOW) > 0;
+        return throttling(now) || isSlow();
+    }
+
+    public boolean isSlow() {
+        return latency().compareTo(SLOW) > 0;
     }
 
     /** Whether it has been refusing most calls. What room there is then belongs to the beats. */

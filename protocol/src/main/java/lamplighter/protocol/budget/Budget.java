@@ -2,6 +2,7 @@ package lamplighter.protocol.budget;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -9,8 +10,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
 
 /**
  * One node's part of the requests that the bucket takes. Nodes share no counter, so each works its part out.
@@ -30,6 +33,9 @@ public final class Budget {
     /** Of the spare rate, for one node that borrows. */
     private static final double MOST_BORROWED = 0.9;
 
+    private static final double CATCHING_UP = 2;
+    private static final Duration WORTH_LONGER_LEASES = Duration.ofSeconds(3);
+
     private final Context context;
     private final BucketHealth health;
     private final Supplier<Timings> timings;
@@ -46,7 +52,7 @@ public final class Budget {
         this.timings = timings;
         for (Priority priority : Priority.values()) {
             Runnable spent = switch (priority) {
-                case CLAIM, RELEASE -> () -> {};
+                case CLAIM, RELEASE -> this::moved;
                 case COMMIT -> () -> borrowed(fairShare());
                 case HOUSEKEEPING -> () -> borrowed(1);
             };
@@ -90,9 +96,9 @@ public final class Budget {
         lane(Priority.RELEASE).stagger();
     }
 
-    /** Whether the fleet has more than a second's moves still to make. */
-    public boolean isFleetBusy() {
-        return fleetBacklog() > spareRate();
+    /** About how long the fleet's moves will still take. */
+    public Duration fleetNeeds() {
+        return Spans.ofSeconds(fleetBacklog() / spareRate());
     }
 
     public void wake() {
@@ -105,22 +111,39 @@ public final class Budget {
 
     private double rate(Priority priority) {
         return switch (priority) {
-            case CLAIM -> spareRate() * Math.max(claimShare, fairShare());
+            case CLAIM -> spareRate() * Math.max(claimShare, fairShare()) * (isLastToFinish() ? CATCHING_UP : 1);
             case RELEASE -> spareRate() * Math.max(releaseShare, fairShare() / 3); // The claim costs twice as much.
             case COMMIT, HOUSEKEEPING ->
                 Math.min(MOST_BORROWED * spareRate(), health.borrowing().rate(context.now()));
         };
     }
 
+    /** Retries put some boxes behind the rest. If all are behind, a throttle soon says so. */
+    private boolean isLastToFinish() {
+        return fleetBacklog() == 0 && claimShare < 1 / CATCHING_UP && !health.throttledLately(context.now());
+    }
+
     private double spareRate() {
         if (!health.strained(context.now())) {
             return timings.get().spareRate();
         }
-        return timings.get().brownOutRate() * (health.choked() ? WHILE_CHOKED : 1);
+        // The deaths of an outage must be known soon after it, so the fleet is then polling closely, and listing too.
+        Timings fleet = timings.get();
+        boolean polling = !context.elapsed(health.returnedAt(), Deadlines.KNOWN_AFTER_OUTAGE);
+        boolean refused = health.choked() && health.lastFailure() != null;
+        return fleet.brownOutRate(polling ? fleet.closePoll().dividedBy(2) : fleet.rosterPoll())
+                * (refused ? WHILE_CHOKED : 1);
     }
 
     private double fairShare() {
         return 1.0 / Math.max(1, timings.get().boxes());
+    }
+
+    /** The brown-out's spare rate counts on beats that have slowed down. */
+    private void moved() {
+        if (health.isSlow() && fleetNeeds().compareTo(WORTH_LONGER_LEASES) > 0) {
+            health.expectThrottling(context.now());
+        }
     }
 
     private void borrowed(double share) {

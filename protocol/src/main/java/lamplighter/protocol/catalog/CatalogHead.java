@@ -37,7 +37,7 @@ public record CatalogHead(
     public static final String KEY = "catalog/head";
     public static final String COPY_KEY = "catalog/copy";
     public static final int MAX_SLOTS = 1 << 22;
-    public static final int DEFAULT_SLOTS = 16_384;
+    public static final int DEFAULT_SLOTS = 8192;
 
     private static final int WRITES_KEPT = 32;
 

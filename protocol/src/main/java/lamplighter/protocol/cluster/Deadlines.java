@@ -17,6 +17,9 @@ public record Deadlines(Timings timings, int slots) {
     /** Every box knows of a death this long after the last beat. */
     public static final Duration KNOWN = Duration.ofSeconds(45);
 
+    /** Or this long after an outage, where that is later. */
+    public static final Duration KNOWN_AFTER_OUTAGE = Duration.ofSeconds(15);
+
     /** Every orphan has an owner this long after the same beat. */
     public static final Duration REBOUND = Duration.ofSeconds(60);
 

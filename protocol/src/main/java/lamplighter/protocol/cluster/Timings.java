@@ -13,7 +13,7 @@ public record Timings(Settings settings, int boxes) {
     public static final Duration SHORTEST_LEASE = Duration.ofSeconds(2);
     public static final Duration LONGEST_LEASE = Duration.ofSeconds(20);
     /** The lease of a fleet whose beats fit the budget: the shortest that rides out an outage of 5 s. */
-    private static final Duration USUAL_LEASE = Duration.ofSeconds(8);
+    private static final Duration USUAL_LEASE = Duration.ofMillis(7200);
 
     /** How often the first warden lists the beats. A lease is watched from the listing that first shows its beat. */
     public static final Duration LEADERS_LISTING = Duration.ofMillis(150);
@@ -41,8 +41,16 @@ public record Timings(Settings settings, int boxes) {
     /** Local clocks may run this much fast or slow, so two of them may differ by twice as much. */
     private static final double CLOCK_RATE_ERROR = 0.005;
 
-    private static final double BEATS_PER_LEASE = 4.5;
-    private static final double BUDGET_SHARE_OF_BEATS = 0.36;
+    /** The usual lease is then the outage, 1.5 s between beats, the last copy's lead and the stop margin. */
+    private static final double BEATS_PER_LEASE = 4.8;
+
+    /**
+     * A larger fleet beats less often, and its lease grows by twice as much: once for the period, and once because its
+     * beats take that long to pass the throttle after an outage. Beyond this period, the lease is in proportion again.
+     */
+    private static final double LONGEST_STRETCHED_PERIOD_SECONDS = 2.7;
+
+    private static final double BUDGET_SHARE_OF_BEATS = 0.372;
     /** As a share of the lease. */
     private static final double THROTTLED_BEAT_PERIOD = 0.3;
 
@@ -55,6 +63,7 @@ public record Timings(Settings settings, int boxes) {
     private static final Duration STALLED_COPY = Duration.ofMillis(400);
 
     private static final double USABLE_BUDGET = 0.88;
+    private static final double USABLE_IN_A_BROWN_OUT = 0.31;
 
     /** The lease that a box states while the bucket is well. */
     public Duration lease() {
@@ -64,9 +73,12 @@ public record Timings(Settings settings, int boxes) {
         if (settings.witness()) {
             return LONGEST_LEASE;
         }
-        long affordableTenths =
-                (long) Math.ceil(10 * boxes * BEATS_PER_LEASE / (BUDGET_SHARE_OF_BEATS * settings.budget()));
-        return Spans.min(LONGEST_LEASE, Spans.max(USUAL_LEASE, Duration.ofMillis(100 * affordableTenths)));
+        double period = boxes / (BUDGET_SHARE_OF_BEATS * settings.budget());
+        double usual = USUAL_LEASE.toMillis() / 1e3;
+        double seconds = period > LONGEST_STRETCHED_PERIOD_SECONDS
+                ? period * BEATS_PER_LEASE
+                : usual + 2 * Math.max(0, period - usual / BEATS_PER_LEASE);
+        return Spans.min(LONGEST_LEASE, Duration.ofMillis(100 * (long) Math.ceil(10 * seconds)));
     }
 
     /** The lease that a box states now: longer when the bucket is slow or throttling. */
@@ -78,11 +90,15 @@ public record Timings(Settings settings, int boxes) {
     /** However short the lease that was asked for, a large fleet's beats must leave a browned-out bucket room for moves. */
     private Duration throttledLease() {
         double affordable = boxes / (THROTTLED_BEAT_PERIOD * BUDGET_SHARE_OF_THROTTLED_BEATS * settings.budget());
-        return Spans.max(Spans.times(lease(), 2.5), Spans.ofSeconds(affordable));
+        return Spans.max(Spans.times(lease(), 2.8), Spans.ofSeconds(affordable));
     }
 
     public static Duration beatPeriod(Duration lease, boolean throttling) {
-        return Spans.times(lease, throttling ? THROTTLED_BEAT_PERIOD : 1 / BEATS_PER_LEASE);
+        Duration stretched = Spans.min(
+                Spans.times(USUAL_LEASE, 1 / BEATS_PER_LEASE)
+                        .plus(lease.minus(USUAL_LEASE).dividedBy(2)),
+                Spans.ofSeconds(LONGEST_STRETCHED_PERIOD_SECONDS));
+        return Spans.max(stretched, Spans.times(lease, throttling ? THROTTLED_BEAT_PERIOD : 1 / BEATS_PER_LEASE));
     }
 
     /** The part of a span, granted on one node's clock, that another may rely on by its own. */
@@ -147,9 +163,13 @@ public record Timings(Settings settings, int boxes) {
 
     /** The same in a brown-out, which has a third of the budget, and in which boxes state the throttled lease. */
     public double brownOutRate() {
-        double quiet = boxes
-                * (1e9 / beatPeriod(lease(Duration.ZERO, true), true).toNanos()
-                        + 1e9 / rosterPoll().toNanos());
-        return Math.max(0.05 * settings.budget(), USABLE_BUDGET * settings.budget() / 3 - quiet);
+        return brownOutRate(rosterPoll());
+    }
+
+    /** The same while boxes poll this often. */
+    public double brownOutRate(Duration poll) {
+        double quiet =
+                boxes * (1e9 / beatPeriod(lease(Duration.ZERO, true), true).toNanos() + 1e9 / poll.toNanos());
+        return Math.max(0.05 * settings.budget(), USABLE_IN_A_BROWN_OUT * settings.budget() - quiet);
     }
 }

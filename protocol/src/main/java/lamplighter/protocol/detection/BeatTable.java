@@ -83,10 +83,6 @@ public final class BeatTable {
                 && missed(observed).compareTo(periodOf(observed).plus(Timings.BEAT_SLACK)) >= 0;
     }
 
-    public boolean hasBeatenSince(Member member, LocalTick time) {
-        return time.isBefore(of(member.box()).renewedAt);
-    }
-
     /** Whether a box is waiting to be admitted. */
     public boolean hasJoiners() {
         return all().stream().anyMatch(observed -> observed.signal == Beat.JOINING && member(observed.box) == null);

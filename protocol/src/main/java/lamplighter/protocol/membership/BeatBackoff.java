@@ -41,6 +41,10 @@ final class BeatBackoff implements Backoff {
                 Spans.max(LAST_COPY_LEAD, Spans.times(context.bucketHealth().latency(), 1.5));
         Duration left = stopsAt.get().minus(lead).leftAt(now);
         if (left.compareTo(LEAST_GAP.dividedBy(2)) < 0) {
+            Duration beforeStop = stopsAt.get().leftAt(now);
+            if (beforeStop.compareTo(lead.multipliedBy(3).dividedBy(4)) > 0) {
+                return beforeStop.dividedBy(2); // A spare, in case that one is slow.
+            }
             return Spans.max(failure == null ? stalled : Duration.ZERO, context.jitter(Spans.min(usual, ONCE_LAPSED)));
         }
         Duration aimed = left.compareTo(LEAST_GAP.multipliedBy(2)) < 0 ? left : left.dividedBy(2);

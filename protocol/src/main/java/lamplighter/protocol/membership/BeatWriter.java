@@ -210,12 +210,16 @@ public final class BeatWriter {
         boolean hasNews = landed < firstWithNews;
         acknowledgedSequence = landed;
         sequenceAtLastLanding = sequence;
+        Duration earlierLease = acknowledged.lease();
         acknowledged = unsettled.getOrDefault(landed, EXPIRED);
         unsettled.clear();
         strictestUnsettled = null;
         roundBegan = null;
 
-        step = context.at(acknowledged.sent().plus(hasNews ? LEAST_GAP : period(now)), this::beat);
+        // Boxes that stretch their leases together would otherwise beat in waves.
+        boolean stretched = acknowledged.lease().compareTo(earlierLease.multipliedBy(2)) > 0;
+        Duration period = Spans.times(period(now), stretched ? context.random().nextDouble(0.25, 1) : 1);
+        step = context.at(acknowledged.sent().plus(hasNews ? LEAST_GAP : period), this::beat);
         body.landed(landed);
         body.termsChanged();
     }
@@ -224,6 +228,6 @@ public final class BeatWriter {
         Duration usual =
                 Timings.beatPeriod(acknowledged.lease(), context.bucketHealth().throttling(now));
         // Boxes that resumed together after an outage drift apart again.
-        return Spans.times(usual, context.random().nextDouble(0.95, 1.05));
+        return Spans.times(usual, context.random().nextDouble(0.98, 1.02));
     }
 }

@@ -1,5 +1,7 @@
 package lamplighter.protocol.ownership;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
@@ -12,6 +14,7 @@ import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.InitialBindings;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -28,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *    +--- blocked <--------------------------------------------+
  * </pre>
  *
- * The first heir of a new slot may skip the read, given the roster's {@link InitialBindings}.
+ * The first heir of a new slot may skip the read, given the roster's {@link InitialBindings}. A standby has read already by
+ * the time that the owner leaves. If the binding has changed since, its write is refused, and it starts again.
  *
  * <p>A write is pursued until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
  */
@@ -44,25 +48,31 @@ final class Claim {
     private int requestsLeft;
     private @Nullable LocalTick callingSince;
     private @Nullable Owner blockedBy;
+    private @Nullable Consumer<Job> writeOverEarlyRead;
     private Duration wait = FIRST_WAIT;
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
     private boolean wantedMeanwhile;
     private long claimed = -1;
 
-    /**
-     * @param blanks if given, the first write is made over the blank object, unread
-     * @param over is given the holding, or null if the claim was given up
-     */
-    Claim(OwnershipContext ownership, int slot, @Nullable InitialBindings blanks, Consumer<@Nullable Holding> over) {
+    /** @param over is given the holding, or null if the claim was given up */
+    Claim(OwnershipContext ownership, int slot, Consumer<@Nullable Holding> over) {
         this.ownership = ownership;
         this.context = ownership.context();
         this.slot = slot;
         this.over = over;
-        if (blanks == null) {
-            queue();
-        } else {
-            queue(1, job -> claimUnread(blanks, job));
-        }
+    }
+
+    /** The first write is made over the blank object, unread. */
+    void startUnread(InitialBindings blanks) {
+        queue(1, job -> claimUnread(blanks, job));
+    }
+
+    /** That member is to hand the slot over, and a read before then would most likely be wasted. */
+    void startAfter(Owner releaser, Duration expected) {
+        requestsLeft = 2;
+        blockedBy = releaser;
+        ownership.preparation().expect(releaser.box(), slot);
+        retry = context.after(expected, this::queue);
     }
 
     /** How many it expects to make. */
@@ -81,7 +91,9 @@ final class Claim {
             leaveQueue();
             over.accept(null);
         } else if (blockedBy != null && ownership.roster().hasLeft(blockedBy)) {
-            queue();
+            queue(writeOverEarlyRead == null ? 2 : 1, requireNonNullElse(writeOverEarlyRead, this::read));
+        } else if (blockedBy != null && writeOverEarlyRead != null && !isHeir(blockedBy)) {
+            queue(); // It is to hand the slot over after all.
         }
     }
 
@@ -96,16 +108,18 @@ final class Claim {
         }
     }
 
-    private void queue() {
-        queue(2, this::read);
+    void queue() {
+        queue(isHeir(ownership.self()) ? 2 : 1, this::read);
     }
 
     private void queue(int requests, Consumer<Job> work) {
         leaveQueue();
         blockedBy = null;
+        writeOverEarlyRead = null;
         requestsLeft = requests;
         queued = ownership.budget().enqueue(Priority.CLAIM, context.now(), job -> {
             queued = null;
+            callingSince = context.now();
             work.accept(job);
         });
     }
@@ -124,7 +138,6 @@ final class Claim {
     }
 
     private void claimUnread(InitialBindings blanks, Job job) {
-        callingSince = context.now();
         Binding blank = Binding.blank(slot, blanks.write(), blanks.at());
         ETag tag = ETag.usualFor(blank.replacing(null).body());
         write(blank, tag, ownership.follower().storeNow(), ownership.roster().epoch(), job);
@@ -140,18 +153,25 @@ final class Claim {
     private void judge(GetResult.@Nullable Found found, long epoch, Job job) {
         Binding binding = ownership.reads().check(slot, found);
         Owner owner = binding == null ? null : binding.owner();
+        Member heir = ownership.roster().heir(slot);
         if (found != null && binding != null && ownership.self().equals(owner) && claimed == binding.generation()) {
             finish(
                     new Holding(ownership, binding, found.tag(), epoch),
                     job); // It landed, and an operator has amended it.
         } else if (found == null || binding == null || !ownership.shouldHold(slot)) {
             finish(null, job);
+        } else if (binding.generation() == 0 && heir != null && isFirstStandby()) {
+            block(heir.asOwner(), binding, found.tag(), epoch); // Nothing has gone dark, and the heir may only be late.
+            job.end();
         } else if (owner == null
                 || owner.equals(ownership.self())
                 || ownership.roster().hasLeft(owner)) {
             write(binding, found.tag(), found.now(), epoch, job);
+        } else if (!isHeir(ownership.self())
+                && ownership.roster().standbyNumber(slot) != ownership.self().number()) {
+            finish(null, job); // It was open to all, and is no orphan.
         } else {
-            block(owner);
+            block(owner, binding, found.tag(), epoch);
             job.end();
         }
     }
@@ -187,18 +207,30 @@ final class Claim {
         return "box %s left the roster%s".formatted(owner.box(), departure == null ? "" : ": " + departure.cause());
     }
 
-    private void block(Owner owner) {
+    private void block(Owner owner, Binding binding, ETag tag, long epoch) {
+        writeOverEarlyRead =
+                isHeir(owner) ? job -> write(binding, tag, ownership.follower().storeNow(), epoch, job) : null;
         callingSince = null;
         blockedBy = owner;
         ownership.preparation().expect(owner.box(), slot);
         ownership.follower().reach(owner.admitted(), () -> {});
         context.report(Event.CLAIM_BLOCKED, "slot %d is still held by %s".formatted(slot, owner.box()));
-        if (wantedMeanwhile) {
+        if (writeOverEarlyRead != null) {
+            requestsLeft = 0; // The owner has no reason to release, so only the roster can bring news.
+        } else if (wantedMeanwhile) {
             readAtOnce();
         } else {
             retry = context.after(context.jitter(wait), this::queue);
             wait = Spans.min(LONGEST_WAIT, wait.multipliedBy(2));
         }
+    }
+
+    private boolean isFirstStandby() {
+        return !isHeir(ownership.self()) && !ownership.roster().isOpenToAll(slot);
+    }
+
+    private boolean isHeir(Owner box) {
+        return ownership.roster().heirNumber(slot) == box.number();
     }
 
     private void finish(@Nullable Holding holding, Job job) {

@@ -1,12 +1,16 @@
 package lamplighter.protocol.ownership;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.budget.Budget;
 import lamplighter.protocol.cluster.BoxState;
@@ -17,6 +21,7 @@ import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /** Reconciles one incarnation with the roster: it claims the slots of which it is the heir, and hands over the rest. */
@@ -32,6 +37,15 @@ public final class Holdings {
     }
 
     private static final Duration STUCK = Duration.ofSeconds(15);
+
+    /** Of the slots that one epoch opens to all. It is more than most boxes hold, so one death's are all tried by every box. */
+    private static final int MOST_OPEN_TRIED = 32;
+
+    private static final Duration STANDBY_FIRST = Duration.ofSeconds(2);
+
+    /** The owner reads the roster and writes the release, and some calls are slow. */
+    private static final int RELEASE_IN_CALLS = 4;
+
     private static final int MOST_BUSY_LISTED = 128;
 
     private final Context context;
@@ -90,7 +104,8 @@ public final class Holdings {
 
     /** Whether nothing is being claimed here, and the rest of the fleet is about done too. */
     public boolean isSettled() {
-        return claims.isEmpty() && !budget.isFleetBusy();
+        return claims.values().stream().allMatch(claim -> claim.requestsLeft() == 0)
+                && budget.fleetNeeds().compareTo(Duration.ofSeconds(1)) <= 0;
     }
 
     /** Whether the bucket has long been giving no answer about a slot. */
@@ -116,12 +131,14 @@ public final class Holdings {
     public void reconcile() {
         Roster roster = follower.roster();
         List<Roster.Move> moves = roster.movesSince(reconciled);
-        int requests = requestsFor(roster, moves);
+        int[] standbys = roster.standbysSince(reconciled).toArray();
+        int requests = requestsFor(roster, moves, standbys.length);
         budget.fleetGiven(requests, 3 * roster.slots() + roster.members().size());
         reconciled = roster;
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);
-        moves.forEach(move -> claimIfDue(move.slot(), roster.blankOf(move)));
+        claimMoved(roster, moves);
+        standBy(roster, standbys);
         if (requests > 0) {
             int releases = (int) held.keySet().stream()
                     .filter(slot -> !ownership.shouldHold(slot))
@@ -131,11 +148,60 @@ public final class Holdings {
         }
     }
 
-    /** What the moves cost the whole fleet. */
-    private static int requestsFor(Roster roster, List<Roster.Move> moves) {
-        int requests = Math.min(moves.size(), roster.members().size()); // Each heir reads the roster.
+    /** A member releases its slots in order, spread over the time that the fleet needs, and each heir follows it. */
+    private void claimMoved(Roster roster, List<Roster.Move> moves) {
+        var releases = new HashMap<Integer, Integer>();
+        moves.forEach(move -> releases.merge(move.from(), 1, Integer::sum));
+        var turns = new HashMap<Integer, Integer>();
         for (Roster.Move move : moves) {
-            requests += roster.blankOf(move) == null ? 2 : 1;
+            int turn = turns.merge(move.from(), 1, Integer::sum);
+            if (move.to() != self.number()) {
+                continue;
+            }
+            InitialBindings blanks = roster.blankOf(move);
+            Member releaser = move.from() == self.number() ? null : roster.member(move.from());
+            if (blanks != null) {
+                claimIfDue(move.slot(), claim -> claim.startUnread(blanks));
+            } else if (releaser == null) {
+                claimIfDue(move.slot(), Claim::queue);
+            } else {
+                Duration expected = Spans.times(
+                                budget.fleetNeeds(), (double) turn / releases.getOrDefault(move.from(), 1))
+                        .plus(Spans.times(context.bucketHealth().latency(), RELEASE_IN_CALLS));
+                claimIfDue(move.slot(), claim -> claim.startAfter(releaser.asOwner(), expected));
+            }
+        }
+    }
+
+    private void standBy(Roster roster, int[] slots) {
+        var open = new ArrayList<Integer>();
+        for (int slot : slots) {
+            if (roster.standbyNumber(slot) == self.number()) {
+                claimIfDue(slot, Claim::queue);
+            } else if (roster.isOpenToAll(slot)) {
+                open.add(slot);
+            }
+        }
+        Collections.shuffle(open, context.random());
+        // Later than the standby, which edges tell at once, and spread out, so that few boxes race for a slot.
+        open.stream()
+                .limit(MOST_OPEN_TRIED)
+                .forEach(slot -> context.after(context.jitter(STANDBY_FIRST), () -> claimIfOpen(slot)));
+    }
+
+    private void claimIfOpen(int slot) {
+        if (follower.roster().isOpenToAll(slot)) {
+            claimIfDue(slot, Claim::queue);
+        }
+    }
+
+    /** What the moves and the standbys' reads cost the whole fleet. */
+    private int requestsFor(Roster roster, List<Roster.Move> moves, int standbys) {
+        int rosterReads = Math.min(moves.size() + standbys, roster.members().size());
+        int requests = rosterReads + standbys;
+        for (Roster.Move move : moves) {
+            boolean known = roster.blankOf(move) != null || reconciled.standbyNumber(move.slot()) == move.to();
+            requests += known ? 1 : 2;
             requests += roster.member(move.from()) == null ? 0 : 1;
         }
         return requests;
@@ -177,6 +243,13 @@ public final class Holdings {
         holding.proceed();
     }
 
+    private boolean isLeaving(Roster roster) {
+        Member member = roster.member(self.number());
+        return member == null
+                || member.state() != BoxState.SERVING
+                || roster.drained().contains(self.box());
+    }
+
     private Handover.Reason whyLeaving() {
         Member member = follower.roster().member(self.number());
         if (emptying || member == null) {
@@ -189,19 +262,21 @@ public final class Holdings {
                 : new Handover.Reason("it was " + member.state().text(), true);
     }
 
-    private void claimIfDue(int slot, @Nullable InitialBindings blanks) {
+    private void claimIfDue(int slot, Consumer<Claim> start) {
         if (ownership.shouldHold(slot)
                 && !held.containsKey(slot)
                 && !claims.containsKey(slot)
                 && !reads.isDamaged(slot)) {
-            claims.put(slot, new Claim(ownership, slot, blanks, holding -> {
+            var claim = new Claim(ownership, slot, holding -> {
                 claims.remove(slot);
                 if (holding != null) {
                     held.put(slot, holding);
                     review(holding);
                 }
                 host.changed(slot);
-            }));
+            });
+            claims.put(slot, claim);
+            start.accept(claim);
         }
     }
 
@@ -268,7 +343,11 @@ public final class Holdings {
 
         @Override
         public boolean shouldHold(int slot) {
-            return !emptying && follower.roster().heirNumber(slot) == self.number();
+            Roster roster = follower.roster();
+            return !emptying
+                    && (roster.heirNumber(slot) == self.number()
+                            || roster.standbyNumber(slot) == self.number()
+                            || (roster.isOpenToAll(slot) && !isLeaving(roster)));
         }
 
         @Override
@@ -279,7 +358,7 @@ public final class Holdings {
         @Override
         public void over(Holding holding) {
             held.remove(holding.slot());
-            claimIfDue(holding.slot(), null);
+            claimIfDue(holding.slot(), Claim::queue);
             host.changed(holding.slot());
         }
     }

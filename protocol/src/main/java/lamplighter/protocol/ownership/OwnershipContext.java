@@ -35,7 +35,7 @@ interface OwnershipContext {
     /** Whether the box serves on its witnesses alone, with no bucket to save commits in. */
     boolean isRidingOut();
 
-    /** Whether this box is the slot's heir, and is taking slots. */
+    /** Whether this box is the slot's heir or may stand in for it, and is taking slots. */
     boolean shouldHold(int slot);
 
     /** The holding has stopped admitting requests. */

@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 
-/** How many slots each of some members is heir to, beside its fair share by weight. */
+/** How many slots each of some members is heir or standby to, beside its fair share by weight. */
 final class Loads {
     final List<Member> members;
     final int[] held;
@@ -15,6 +15,10 @@ final class Loads {
     Loads(Roster roster, List<Member> members, int coming) {
         this.members = members;
         int[] all = byIndex(roster);
+        roster.standbysSince(Roster.EMPTY)
+                .map(slot -> roster.indexOf(roster.standbyNumber(slot)))
+                .filter(index -> index >= 0)
+                .forEach(index -> all[index]++);
         held = members.stream()
                 .mapToInt(member -> all[roster.indexOf(member.number())])
                 .toArray();

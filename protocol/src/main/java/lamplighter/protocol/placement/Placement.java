@@ -3,7 +3,9 @@ package lamplighter.protocol.placement;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 
 /**
@@ -15,22 +17,30 @@ import lamplighter.protocol.roster.Roster;
 public final class Placement {
     private Placement() {}
 
-    /**
-     * Pairs of a slot and its new heir's number.
-     *
-     * @param stranded slots whose heirs are not fit, and are unlikely to have claimed them
-     */
-    public static int[] heirs(Roster roster, Fitness fitness, Set<Integer> stranded) {
+    /** Pairs of a slot and its new heir's number. A standby that is still fit takes the place of an heir that has left. */
+    public static int[] heirs(Roster roster, Fitness fitness) {
         boolean somewhereToGo = !fitness.fit().isEmpty();
-        int[] slots = IntStream.range(0, roster.slots())
-                .filter(slot -> roster.heir(slot) == null
-                        || (somewhereToGo
-                                && (stranded.contains(slot) || fitness.leaving().contains(roster.heirNumber(slot)))))
-                .toArray();
-        if (slots.length == 0 || fitness.lastResort().isEmpty()) {
+        Set<Integer> able = fitness.lastResort().stream().map(Member::number).collect(Collectors.toSet());
+        IntStream.Builder promoted = IntStream.builder();
+        IntStream.Builder unplaced = IntStream.builder();
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            boolean gone = roster.heir(slot) == null;
+            if (gone && able.contains(roster.standbyNumber(slot))) {
+                promoted.add(slot).add(roster.standbyNumber(slot));
+            } else if (gone || (somewhereToGo && fitness.leaving().contains(roster.heirNumber(slot)))) {
+                unplaced.add(slot);
+            }
+        }
+        int[] placed = place(roster, fitness.lastResort(), unplaced.build().toArray());
+        return IntStream.concat(promoted.build(), IntStream.of(placed)).toArray();
+    }
+
+    /** Pairs of each slot and the number of one of those members. A standby's slots count towards its load. */
+    static int[] place(Roster roster, List<Member> members, int[] slots) {
+        if (slots.length == 0 || members.isEmpty()) {
             return new int[0];
         }
-        var loads = new Loads(roster, fitness.lastResort(), slots.length);
+        var loads = new Loads(roster, members, slots.length);
         long[] seeds = loads.members.stream().mapToLong(Rendezvous::seed).toArray();
         int[] pairs = new int[2 * slots.length];
         int placed = 0;

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param touched for each slot that an operator has amended, the last epoch to say so
  * @param departures the most recent and all that are unconfirmed, oldest first
  * @param blanks null once one of those slots has had a second heir, or been amended
+ * @param standbys for each slot whose heir has gone silent, the number of the member that is next in line. It is negated
+ *     once an earlier standby has gone silent too, and any box may then take the slot. Null while there are none.
  */
 public record Roster(
         long epoch,
@@ -38,7 +40,12 @@ public record Roster(
 
         SortedSet<String> drained,
         List<Departure> departures,
-        @Nullable InitialBindings blanks) {
+        @Nullable InitialBindings blanks,
+
+        @JsonSerialize(converter = SlotTable.ToMap.class)
+        @JsonDeserialize(converter = SlotTable.FromMap.class)
+        @Nullable
+        SlotTable standbys) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
@@ -55,6 +62,7 @@ public record Roster(
             SlotTable.EMPTY,
             new TreeSet<>(),
             List.of(),
+            null,
             null);
 
     static final int DEPARTURES_KEPT = 256;
@@ -120,6 +128,24 @@ public record Roster(
     /** 0 if the slot has never had an heir. The number may be that of a member that has left. */
     public int heirNumber(int slot) {
         return (int) heirs.get(slot);
+    }
+
+    /** 0 if it has none. The number may be that of a member that has left. */
+    public int standbyNumber(int slot) {
+        return standbys == null ? 0 : (int) Math.abs(standbys.get(slot));
+    }
+
+    /** Whether any box may claim the slot, if it is an orphan. */
+    public boolean isOpenToAll(int slot) {
+        return standbys != null && standbys.get(slot) < 0;
+    }
+
+    /** The slots that have a standby, and had another or none in the earlier roster, in order. */
+    public IntStream standbysSince(Roster earlier) {
+        return standbys == null
+                ? IntStream.empty()
+                : standbys.differences(earlier.standbys == null ? SlotTable.EMPTY : earlier.standbys)
+                        .filter(slot -> standbys.get(slot) != 0);
     }
 
     /** Whether the fleet is still waiting for its first heirs. */

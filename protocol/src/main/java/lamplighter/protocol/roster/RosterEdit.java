@@ -22,6 +22,7 @@ final class RosterEdit {
     private @Nullable List<Member> members;
     private SlotTable.Edit heirs;
     private SlotTable.Edit touched;
+    private SlotTable.Edit standbys;
     private @Nullable InitialBindings blanks;
     private @Nullable SortedSet<String> drained;
     private final List<Departure> departed = new ArrayList<>();
@@ -34,6 +35,7 @@ final class RosterEdit {
         admissions = start.admissions();
         heirs = new SlotTable.Edit(start.heirs());
         touched = new SlotTable.Edit(start.touched());
+        standbys = new SlotTable.Edit(Objects.requireNonNullElse(start.standbys(), SlotTable.EMPTY));
         blanks = start.blanks();
     }
 
@@ -51,12 +53,14 @@ final class RosterEdit {
                     SlotTable.EMPTY,
                     new TreeSet<>(),
                     List.of(),
+                    null,
                     null);
             epoch = start.epoch();
             halt = null;
             admissions = 0;
             heirs = new SlotTable.Edit(SlotTable.EMPTY);
             touched = new SlotTable.Edit(SlotTable.EMPTY);
+            standbys = new SlotTable.Edit(SlotTable.EMPTY);
         }
         epoch++;
         applyToMembers(change);
@@ -89,6 +93,7 @@ final class RosterEdit {
                     .mapToObj(all::get)
                     .toList();
         }
+        SlotTable named = standbys.finish();
         return new Roster(
                 epoch,
                 start.floor(),
@@ -100,7 +105,8 @@ final class RosterEdit {
                 touched.finish(),
                 drained == null ? start.drained() : drained,
                 departures,
-                blanks);
+                blanks,
+                named.differences(SlotTable.EMPTY).findAny().isPresent() ? named : null);
     }
 
     private void applyToMembers(Change change) {
@@ -140,6 +146,13 @@ final class RosterEdit {
                 noLongerBlank(pairs[i]);
             }
             heirs.set(pairs[i], pairs[i + 1]);
+            if (standbys.get(pairs[i]) != 0) {
+                standbys.set(pairs[i], 0);
+            }
+        }
+        pairs = Objects.requireNonNullElse(change.standbys(), new int[0]);
+        for (int i = 0; i < pairs.length; i += 2) {
+            standbys.set(pairs[i], pairs[i + 1]);
         }
         for (int slot : Objects.requireNonNullElse(change.touched(), new int[0])) {
             noLongerBlank(slot);

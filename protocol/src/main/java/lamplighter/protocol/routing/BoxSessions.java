@@ -133,6 +133,7 @@ final class BoxSessions {
             concerned.add(move.from());
             concerned.add(move.to());
         }
+        next.standbysSince(before).forEach(slot -> concerned.add(next.standbyNumber(slot)));
         next.touchedSince(before).forEach(slot -> concerned.add(next.heirNumber(slot)));
         if (next.halt() != null) {
             next.members().forEach(member -> concerned.add(member.number()));

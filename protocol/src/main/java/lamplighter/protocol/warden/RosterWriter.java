@@ -95,6 +95,7 @@ final class RosterWriter {
         if (change.size() > 0 || placementDue) {
             placedAt = context.now();
             change = change.withHeirs(assigner.heirs(roster, change, leading));
+            change = change.withStandbys(assigner.standbys(change.size() == 0 ? roster : roster.next(change)));
         }
         RosterHead head = requireNonNull(follower.head());
         if (change.size() > 0) {

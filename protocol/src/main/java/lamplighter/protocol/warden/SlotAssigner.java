@@ -8,6 +8,7 @@ import lamplighter.protocol.detection.BeatScanner;
 import lamplighter.protocol.detection.BeatTable;
 import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.placement.Placement;
+import lamplighter.protocol.placement.Standbys;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
@@ -23,7 +24,6 @@ final class SlotAssigner {
 
     private final Context context;
     private final BeatTable table;
-    private final PendingAssignments pendingAssignments;
     private final Rebalancer rebalancer;
 
     private LocalTick lastJoin;
@@ -33,7 +33,6 @@ final class SlotAssigner {
     SlotAssigner(Context context, BeatTable table, BeatScanner scanner, Roster roster) {
         this.context = context;
         this.table = table;
-        pendingAssignments = new PendingAssignments(context, table);
         rebalancer = new Rebalancer(context, scanner);
         admissions = roster.admissions();
         lastJoin = context.now();
@@ -41,7 +40,6 @@ final class SlotAssigner {
 
     /** Takes each new epoch, with its moves since the last one taken. */
     void follow(Roster roster, List<Roster.Move> moves) {
-        pendingAssignments.follow(roster, moves);
         rebalancer.follow(roster, moves);
         lastJoin = roster.admissions() == admissions ? lastJoin : context.now();
         admissions = roster.admissions();
@@ -57,9 +55,17 @@ final class SlotAssigner {
         // The first heirs are named from the whole fleet. Boxes that have just come through the throttle beat slowly.
         Predicate<Member> overdue = member -> !next.isUnplaced() && table.isOverdue(member);
         Fitness fitness = Fitness.of(next, overdue);
-        int[] heirs = Placement.heirs(next, fitness, pendingAssignments.stranded(next));
+        int[] heirs = Placement.heirs(next, fitness);
         rebalancer.note(members);
         return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
+    }
+
+    /** The standbys to write along with a change that leads to this roster. */
+    int[] standbys(Roster next) {
+        if (context.bucketHealth().choked()) {
+            return new int[0];
+        }
+        return Standbys.changes(next, Fitness.of(next, table::isOverdue), table::isSuspect, table::isOverdue);
     }
 
     /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */

@@ -45,9 +45,8 @@ class BudgetTest {
         for (int epoch = 0; epoch < 100; epoch++) {
             budget.fleetGiven(3000, 3000);
         }
-        bench.runFor(ofSeconds(1));
 
-        assertThat(budget.isFleetBusy()).isFalse();
+        assertThat(budget.fleetNeeds()).isLessThan(ofSeconds(2));
     }
 
     @Test

@@ -62,21 +62,9 @@ class PlacementTest {
         Roster before = placed(9, 900);
         Roster bereft = before.next(leaving(before, List.of(before.member(1))));
 
-        Roster after = withHeirs(
-                bereft, Placement.heirs(bereft, Fitness.of(bereft, member -> member.number() == 2), Set.of()));
+        Roster after = withHeirs(bereft, Placement.heirs(bereft, Fitness.of(bereft, member -> member.number() == 2)));
 
         assertThat(load(after, 2)).isEqualTo(100);
-    }
-
-    @Test
-    void anOrphanWhoseHeirFellSilentGoesToTheNextInRank() {
-        Roster roster = placed(9, 900);
-        int silent = roster.heirNumber(7);
-
-        int[] pairs = Placement.heirs(roster, Fitness.of(roster, member -> member.number() == silent), Set.of(7));
-
-        assertThat(pairs).hasSize(2).startsWith(7);
-        assertThat(pairs[1]).isNotEqualTo(silent);
     }
 
     @Test
@@ -85,7 +73,7 @@ class PlacementTest {
         Roster lost = before.next(leaving(before, before.members().subList(40, 60)));
         Fitness oneLate = Fitness.of(lost, member -> member.number() == 1);
 
-        Roster after = withHeirs(lost, Placement.heirs(lost, oneLate, Set.of()));
+        Roster after = withHeirs(lost, Placement.heirs(lost, oneLate));
 
         assertThat(load(after, 1)).isEqualTo(20);
         assertThat(Levelling.isNeeded(after, fitness(after))).isFalse();
@@ -120,7 +108,7 @@ class PlacementTest {
         Roster roster = placed(20, 400);
         Roster sick = roster.next(stating(BoxState.UNWELL, roster.members().subList(0, 11)));
 
-        assertThat(Placement.heirs(sick, fitness(sick), Set.of())).isEmpty();
+        assertThat(Placement.heirs(sick, fitness(sick))).isEmpty();
     }
 
     @Test

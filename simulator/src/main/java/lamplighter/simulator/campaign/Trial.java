@@ -164,7 +164,7 @@ public final class Trial {
                 600,
                 random.between(3, 5),
                 40_000,
-                CatalogHead.DEFAULT_SLOTS,
+                random.oneOf(List.of(1, 2)) * CatalogHead.DEFAULT_SLOTS,
                 withEdgeSettings(settings),
                 someOddities());
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.Machine;
@@ -18,7 +17,7 @@ class BrownOutTest extends Incident {
 
     @BeforeEach
     void brownOut() {
-        build(BOXES, 0, CatalogHead.DEFAULT_SLOTS, Settings.DEFAULT, Set.of());
+        build(BOXES, 0, 16_384, Settings.DEFAULT, Set.of());
         fleet.open();
         runFor(40);
         fleet.store().slow(seconds(0.5), FOR_GOOD);

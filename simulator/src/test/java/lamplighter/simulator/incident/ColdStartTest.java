@@ -10,6 +10,7 @@ import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.store.StoreQuirk;
+import lamplighter.simulator.store.VirtualStore;
 import org.junit.jupiter.api.Test;
 
 /** Hostnames are imported into a fleet that is already up. */
@@ -70,6 +71,21 @@ class ColdStartTest extends Incident {
 
         assertThat(late.agent().wouldServe()).hasSize(HOSTNAMES / fleet.boxes().size());
         assertThat(count(Event.CLAIMED)).isEqualTo(HOSTNAMES);
+    }
+
+    @Test
+    void sixteenThousandSlotsThatEachNeedAReadAreClaimedInABrownOut() {
+        build(600, 0, 16_384, Settings.DEFAULT, EnumSet.of(StoreQuirk.OPAQUE_TAGS));
+        fleet.makeCluster();
+        fleet.startBoxes();
+        runFor(20);
+        fleet.importHostnames();
+
+        fleet.store().slow(seconds(0.5), FOR_GOOD);
+        fleet.store().throttle(VirtualStore.REFERENCE_RPS / 3, FOR_GOOD);
+
+        assertThat(runUntil(() -> count(Event.CLAIMED) == 16_384)).isLessThan(60);
+        assertThat(count(Event.SEALED)).isZero();
     }
 
     private void startBoxes(Set<StoreQuirk> quirks) {

@@ -196,7 +196,8 @@ class LeaseCounterexamplesTest extends Incident {
             IncarnationHistory life = lifeOf(box);
             box.uplink().cut(FOR_GOOD);
             runUntil(life::isSealed);
-            assertThat(secondsSince(life.lastBeatAt())).isGreaterThan(8);
+            assertThat(secondsSince(life.lastBeatAt()))
+                    .isGreaterThan(life.lastBeat().leaseMillis() / 1000.0);
         }
     }
 

@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Event;
-import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -16,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Boxes shut down while the bucket is in trouble. The fleet and its budget are a quarter of the reference size. */
 class MassRestartTest extends Incident {
     private static final int BOXES = 150;
-    private static final int SLOTS = CatalogHead.DEFAULT_SLOTS / 4;
+    private static final int SLOTS = 4096;
     private static final int BUDGET = Settings.DEFAULT.budget() / 4;
 
     @Test

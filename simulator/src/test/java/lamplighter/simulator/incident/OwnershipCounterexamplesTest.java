@@ -135,7 +135,7 @@ class OwnershipCounterexamplesTest extends Incident {
         open(4, 1);
         BoxMachine dead = owner();
         dead.uplink().delayRequests("put apps/", seconds(13), FOR_GOOD);
-        allBut(dead).forEach(box -> box.uplink().delayReplies("get apps/", seconds(8), seconds(30)));
+        allBut(dead).forEach(box -> box.uplink().delayRequests("put apps/", seconds(8), seconds(30)));
         var _ = send(true);
         runFor(0.6);
 

@@ -119,7 +119,7 @@ class PeerFailuresTest extends Incident {
 
     @Test
     void aLateReplyBuysNoServingTime() {
-        open(4, 1);
+        open(4, 1, 1, lease(8));
         BoxMachine box = owner();
         runUntilItHasBeaten(box);
         long before = lifeOf(box).lastBeatAt();

@@ -1,0 +1,55 @@
+package lamplighter.protocol.placement;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+
+/**
+ * Names the box that is next in line for each slot of a silent heir, while that heir's lease runs out. The standby reads the
+ * binding. If the heir owns it, one write is left to do after the seal. If the heir never claimed it, the standby does so
+ * at once, and no orphan waits out a second lease.
+ *
+ * <p>A standby that goes silent too opens the slot to all, so a chain of dying heirs is at most two long. None of this can
+ * take a slot from a member (rule 9), so a false alarm costs only the reads.
+ */
+public final class Standbys {
+    private Standbys() {}
+
+    /**
+     * Pairs of a slot and its new entry in {@link Roster#standbys}.
+     *
+     * @param suspect members that are likely to be sealed
+     * @param overdue members whose beats are late
+     */
+    public static int[] changes(Roster roster, Fitness fitness, Predicate<Member> suspect, Predicate<Member> overdue) {
+        Set<Integer> silent =
+                roster.members().stream().filter(suspect).map(Member::number).collect(Collectors.toSet());
+        if (silent.isEmpty() && roster.standbys() == null) {
+            return new int[0];
+        }
+        IntStream.Builder pairs = IntStream.builder();
+        IntStream.Builder needy = IntStream.builder();
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            int number = roster.standbyNumber(slot);
+            Member heir = number == 0 ? null : roster.heir(slot);
+            Member standby = number == 0 ? null : roster.member(number);
+            if (heir != null && !overdue.test(heir)) {
+                pairs.add(slot).add(0);
+            } else if (silent.contains(roster.heirNumber(slot)) && (standby == null || overdue.test(standby))) {
+                needy.add(slot);
+            }
+        }
+        List<Member> able = fitness.lastResort().stream()
+                .filter(overdue.or(suspect).negate())
+                .toList();
+        int[] placed = Placement.place(roster, able, needy.build().toArray());
+        for (int i = 0; i < placed.length; i += 2) {
+            pairs.add(placed[i]).add(roster.standbyNumber(placed[i]) == 0 ? placed[i + 1] : -placed[i + 1]);
+        }
+        return pairs.build().toArray();
+    }
+}
