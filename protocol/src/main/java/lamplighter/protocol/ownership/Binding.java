@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     it again
  * @param restarts apps that an operator wants restarted, each with the write that asked; the owner removes them once done
  * @param failedOn for each app that does not start, the boxes that have given the slot away for it
- * @param awaits an earlier owner that may still have been riding out an outage when the slot was claimed
+ * @param awaits earlier owners that may still have been riding out an outage when the slot was claimed
  */
 public record Binding(
         int slot,
@@ -54,7 +54,8 @@ public record Binding(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         SortedMap<String, List<String>> failedOn,
 
-        @Nullable Owner awaits) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<Owner> awaits) {
 
     public static final String PREFIX = "apps/";
     public static final int MAX_STATE_BYTES = 4096;
@@ -110,7 +111,7 @@ public record Binding(
                 purged,
                 new TreeMap<>(),
                 new TreeMap<>(),
-                null);
+                List.of());
     }
 
     public static String key(int slot) {
@@ -239,11 +240,9 @@ public record Binding(
         var failures = new TreeMap<>(failedOn);
         failures.keySet().removeAll(due.purge().keySet());
         long next = Math.max(generation, Math.max(roster.floor(), due.floor())) + 1;
-        // An owner that was still waiting never served, so one name is enough.
-        Owner unconfirmed = Stream.of(awaits, heir.equals(owner) ? null : owner)
-                .filter(earlier -> earlier != null && !roster.knowsStopped(earlier))
-                .findFirst()
-                .orElse(null);
+        List<Owner> unconfirmed = Stream.concat(awaits.stream(), Stream.ofNullable(owner))
+                .filter(earlier -> !earlier.equals(heir) && !roster.knowsStopped(earlier))
+                .toList();
         return new Binding(
                 slot,
                 next,

@@ -17,7 +17,6 @@ import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.operator.hosts.Commit;
-import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +73,7 @@ public final class Holding implements Tenure {
         this.binding = binding;
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
-        mayWake = binding.awaits() == null;
+        mayWake = binding.awaits().isEmpty();
         commits = new CommitQueue(context);
         space = new SlotSpace(binding);
         handover = new Handover(ownership, this, this::retire);
@@ -107,8 +106,7 @@ public final class Holding implements Tenure {
 
     /** Returns whether the wait for an earlier owner has just ended. */
     boolean endsWait() {
-        Owner awaited = binding.awaits();
-        boolean ends = !mayWake && (awaited == null || ownership.roster().knowsStopped(awaited));
+        boolean ends = !mayWake && binding.awaits().stream().allMatch(ownership.roster()::knowsStopped);
         mayWake |= ends;
         return ends;
     }

@@ -134,6 +134,24 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void aSlotWaitsForEveryUnconfirmedOwnerThatItHasHad() {
+        BoxMachine first = openRiding();
+        first.powerOff();
+        fleet.edges().forEach(Machine::powerOff);
+        runUntilShopLeaves(first);
+        fleet.edges().forEach(Machine::start);
+        runFor(30);
+        BoxMachine second = owner();
+        splitOff(second, seconds(100));
+        runUntilShopLeaves(second);
+
+        complete(fleet.operator().confirmDown(List.of(first.name())));
+        runFor(15);
+        assertThat(shop().awaits()).hasSize(2);
+        assertThat(serves(owner())).isFalse();
+    }
+
+    @Test
     void aBoxThatDiesWithItsWitnessesNeedsTheOperatorsWordHoweverOftenItsSlotMoves() {
         BoxMachine box = openRiding();
 

@@ -83,8 +83,11 @@ public record SlotStatus(
             return dark(past + ", and " + next, binding.since());
         }
         Member member = roster.member(owner.number());
-        Owner awaited = binding.awaits();
-        if (awaited != null && !roster.knowsStopped(awaited)) {
+        Owner awaited = binding.awaits().stream()
+                .filter(earlier -> !roster.knowsStopped(earlier))
+                .findFirst()
+                .orElse(null);
+        if (awaited != null) {
             return dark(
                     "its last owner %s may still be serving, cut off with its witnesses; if it is off, run 'lamplighter confirm-down %s'"
                             .formatted(awaited.box(), awaited.box()),
