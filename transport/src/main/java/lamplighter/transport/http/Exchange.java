@@ -38,6 +38,7 @@ public final class Exchange {
     private String app;
     private Shares.@Nullable Place place;
     private boolean wasLost;
+    private int unreportedBytes;
     private boolean awaitsTurn;
     private Observer observer = Observer.NONE;
     private @Nullable Attempt attempt;
@@ -296,9 +297,13 @@ public final class Exchange {
 
     /** Part of a body has passed, in either direction, and more is to come. */
     void moved(int bytes) {
-        if (!awaitsTurn && loop.turns().mustPause(app, bytes, this::takeTurn)) {
-            awaitsTurn = true;
-            updateFlow();
+        unreportedBytes += bytes;
+        if (unreportedBytes >= Turns.STEP_BYTES && !awaitsTurn) {
+            awaitsTurn = loop.turns().mustPause(app, unreportedBytes, this::takeTurn);
+            unreportedBytes = 0;
+            if (awaitsTurn) {
+                updateFlow();
+            }
         }
     }
 

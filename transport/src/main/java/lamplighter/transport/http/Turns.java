@@ -14,8 +14,8 @@ import java.util.function.Consumer;
  */
 final class Turns {
     private static final int QUANTUM_BYTES = 512 * 1024;
-    /** Smaller pieces are not worth counting: ordinary requests are bounded by their number. */
-    private static final int LEAST_BYTES = 4096;
+    /** A transfer reports in steps of this size. Smaller ones never do: they are bounded by their number. */
+    static final int STEP_BYTES = 64 * 1024;
 
     private static final int RESUMED_PER_PASS = 2;
 
@@ -33,9 +33,6 @@ final class Turns {
 
     /** Counts bytes that were read. If that makes the app's quantum, the transfer is to pause until it is resumed. */
     boolean mustPause(String app, int bytes, Runnable resume) {
-        if (bytes < LEAST_BYTES) {
-            return false;
-        }
         if (byApp.isEmpty()) {
             afterThisPass.accept(this::endPass);
         }
