@@ -58,3 +58,32 @@ a second for a frozen box, none of 272 requests for the other box failed.
 **What failed.** Shares of the connections to boxes were first cut from the live budget, which shrinks as clients connect. A greedy app's own queue
 then shrank it below what the app held, and its neighbour starved. They are now cut from a fixed figure.
 
+## Bandwidth
+
+Netty serves connections in turn, so an app with 200 downloads got 200 turns for each of a neighbour's. `Turns` gives each app 512 KiB in a pass.
+`bench/proxy/run 40000 crowded`, medians of five runs of 3 s on an idle machine:
+
+| edge | boxes | the neighbours' requests a second | their p99 |
+|---|---|---|---|
+| 0.3.0 | 0.3.0 | 244 | 177 ms |
+| nginx | 0.3.0 | 214 | 274 ms |
+| New | 0.3.0 | 212 | 183 ms |
+| **New** | **New** | 3,890 | 7.5 ms; 41 ms in the worst run |
+
+The box's one thread was the bottleneck, so the edge's turns show no gain by themselves here. Bytes were counted for each piece in these runs, and are now counted in steps of 64 KiB.
+
+## Speed
+
+Of the workloads that had never been timed, a new connection for each request was furthest from nginx, at about 0.6×. `perf` put 62% of it in the kernel, with
+wake-ups the largest part. Each variant ran against its absence, alternately, in three series on an idle machine:
+
+| variant | requests per CPU-second, as a ratio | kept |
+|---|---|---|
+| Close at once, without lingering, when the client called its request the last | 1.16, 1.21, 1.03 | Yes |
+| One `SO_REUSEPORT` listener for each thread, on top of that | 0.93, 1.05, 0.95 | No. The guess was that handing connections between threads caused the wake-ups. |
+| Flush before a write would pause the other side; 1 MiB downloads | 1.01, 1.00, 1.03 | No |
+| The same; uploads | 0.95, 1.02, 0.99 | No |
+
+**Still open.** Small requests run at 0.86 to 0.96 of 0.3.0's rate. The profile is flat: the maps of `Shares` and `SocketQueue` are about 1.3%, and
+`Attempt.receivedHead`, which now also tells the router of the reply, 1.4%. `Via` and `Date` are two more headers to write. The rest is not explained, and the
+relay's changes were not timed apart from the router's. Counters kept on an object for each box and app, found once per request, are the first thing to try.
