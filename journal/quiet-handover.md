@@ -55,3 +55,6 @@ and drills could no longer see a seal. Entries are now arrays, within 4 KiB, and
 
 A slot with no long request is quiet at once, which leaves its heir no time. Boxes cannot tell each other that they are ready, so the
 owner waits a fixed `--prepare-lead`. Its apps serve meanwhile, so that costs only the drain's length.
+
+After a silent death the heir prepares once it is named as standby. In one run of three real boxes that was 3.7 s after the power cut, and the
+apps were served at 6.6 s, so a fetch of up to about 2.5 s costs nothing.

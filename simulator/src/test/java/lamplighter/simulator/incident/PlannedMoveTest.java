@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
@@ -24,6 +25,22 @@ class PlannedMoveTest extends Incident {
         }
 
         assertThat(owner()).isNotNull().isNotEqualTo(leaving);
+        assertThat(owner().agent().apps().prepared())
+                .containsOnly(history.catalog().row(SHOP).app());
+    }
+
+    @Test
+    void aSilentBoxsHeirPreparesItsAppWhileTheLeaseRunsOut() {
+        open(6, 1);
+        BoxMachine dead = owner();
+        List<BoxMachine> others = allBut(dead);
+        visitFor(5);
+
+        dead.powerOff();
+        runUntil(() ->
+                others.stream().anyMatch(box -> !box.agent().apps().prepared().isEmpty()));
+
+        assertThat(runUntilShopLeaves(dead)).as("seconds left to prepare in").isGreaterThan(1);
         assertThat(owner().agent().apps().prepared())
                 .containsOnly(history.catalog().row(SHOP).app());
     }
