@@ -213,11 +213,13 @@ final class EdgeSessions {
                 hangUp();
             } else {
                 if (message instanceof ToBox.Hint asked) {
-                    hint = asked.serial();
                     newestCatalog = Math.max(newestCatalog, Objects.requireNonNullElse(asked.catalog(), -1L));
-                    hintAt = context.now();
-                    owed = true;
-                    flush.request();
+                    if (asked.serial() != hint) {
+                        hint = asked.serial();
+                        hintAt = context.now();
+                        owed = true;
+                        flush.request();
+                    }
                     pinged = false;
                     heardLast = this;
                     rollCall.heard(hello.edgeName(), asked.reach());

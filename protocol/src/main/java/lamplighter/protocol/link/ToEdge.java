@@ -37,7 +37,7 @@ public sealed interface ToEdge {
     /** @param leaving whether a handover has begun, so that it admits no more requests */
     record Held(int slot, long generation, long catalog, boolean leaving) {}
 
-    /** Asks for a {@link ToBox.Hint}, to learn whether the edge reaches the box. */
+    /** Asks whether the edge reaches the box. The answer is a {@link ToBox.Hint} with its last serial, which needs no word. */
     record Ping() implements ToEdge {}
 
     /**

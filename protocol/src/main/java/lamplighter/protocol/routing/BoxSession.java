@@ -236,6 +236,10 @@ final class BoxSession {
         }
     }
 
+    private ToBox.Reach reach() {
+        return new ToBox.Reach(!isFailing(), listener.isBlamed(member));
+    }
+
     private boolean isLinked() {
         return connection != null && connection.answered > 0;
     }
@@ -301,8 +305,7 @@ final class BoxSession {
             hintsSent.put(++serial, now);
             silence.asked();
             nextAsk = now.plus(context.jitter(ASK_EVERY));
-            var reach = new ToBox.Reach(!isFailing(), listener.isBlamed(member));
-            link.send(new ToBox.Hint(serial, epoch, List.copyOf(wanted), listener.catalogVersion(), reach));
+            link.send(new ToBox.Hint(serial, epoch, List.copyOf(wanted), listener.catalogVersion(), reach()));
             wanted.clear();
         }
 
@@ -313,7 +316,7 @@ final class BoxSession {
             }
             switch (message) {
                 case ToEdge.Word word -> heard(word);
-                case ToEdge.Ping _ -> hint();
+                case ToEdge.Ping _ -> link.send(new ToBox.Hint(serial, epoch, List.of(), null, reach()));
                 case ToEdge.VouchRequest request ->
                     listener.vouch(member, request).ifPresent(link::send);
                 case ToEdge.Revocation revocation -> listener.revoke(revocation).ifPresent(link::send);

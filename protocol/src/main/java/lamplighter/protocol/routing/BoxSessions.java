@@ -67,12 +67,12 @@ final class BoxSessions {
     }
 
     void tick(LocalTick now) {
-        int withTraffic = 0;
+        int owing = 0;
         for (BoxSession session : sessions.values()) {
             session.tick(now);
-            withTraffic += session.silence.hasTraffic() ? 1 : 0;
+            owing += session.silence.owesReply() ? 1 : 0;
         }
-        pacer.boxesWithTraffic(withTraffic);
+        pacer.boxesOwingReplies(owing);
     }
 
     void follow(Roster next) {

@@ -12,9 +12,9 @@ import lamplighter.protocol.time.Spans;
  * does not slow the search for it. While answers are very slow, the edge cannot tell who is at fault, and accuses nobody.
  */
 final class ProbePacer {
-    /** A box that has traffic, and has answered none of it for this many ticks, is pinged. */
-    private static final int PING_EVERY = 3;
-    /** Beyond this, pings are spread out. Only a fleet whose leases are longer has that many busy boxes. */
+    /** A box is pinged no sooner than this many ticks after its last sign of life. */
+    private static final int PING_EVERY = 2;
+    /** Beyond this, pings are spread out. It takes slow apps on hundreds of boxes, or a dead site. */
     private static final int MOST_PINGS_PER_TICK = 200;
 
     private static final int MOST_TRIAL_DIALS = 8;
@@ -58,7 +58,7 @@ final class ProbePacer {
         return now.isBefore(strainedUntil);
     }
 
-    void boxesWithTraffic(int count) {
+    void boxesOwingReplies(int count) {
         pingEvery = Math.max(PING_EVERY, Math.ceilDiv(count, MOST_PINGS_PER_TICK));
     }
 

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says when to ping one box, and when to suspect it. A wrong suspicion only delays requests.
  *
- * <p>A reply to a request is as good as a ping's answer, so a busy box is never pinged, and neither is one without
- * traffic. Silence is counted in the edge's own ticks, so a pause of the edge is not held against a box. Request threads
+ * <p>A reply to a request is as good as a ping's answer, so a box is pinged only when requests have gone a whole tick
+ * with no reply to any. Silence is counted in the edge's own ticks, so a pause of the edge is not held against a box. Request threads
  * only set flags, and read no clock.
  */
 final class SilenceDetector {
@@ -18,15 +18,15 @@ final class SilenceDetector {
     private static final int SUSPECT_AFTER = 2;
 
     private static final int LASTING_AFTER = 5;
-    /** A box is pinged for this many ticks after its last request. */
-    private static final int TRAFFIC_REMEMBERED = 20;
 
     private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(1);
 
     private volatile boolean forwarded;
     private volatile boolean replied;
     private volatile boolean suspected;
-    private long sinceTraffic = TRAFFIC_REMEMBERED;
+    /** Since the first request after the last sign of life. Negative if there has been none. */
+    private long sinceForwarded = -1;
+
     private long sinceHeard;
     /** Negative while no answer is awaited. */
     private long sinceAsked = -1;
@@ -58,8 +58,8 @@ final class SilenceDetector {
         return sinceAsked >= LASTING_AFTER + allowance + 2 * extraPatience;
     }
 
-    boolean hasTraffic() {
-        return sinceTraffic < TRAFFIC_REMEMBERED;
+    boolean owesReply() {
+        return sinceForwarded > 0;
     }
 
     boolean isAwaitingAnswer() {
@@ -67,7 +67,7 @@ final class SilenceDetector {
     }
 
     boolean needsPing(int every) {
-        return hasTraffic() && sinceHeard >= every + extraPatience;
+        return owesReply() && sinceHeard >= every + extraPatience;
     }
 
     void asked() {
@@ -88,11 +88,11 @@ final class SilenceDetector {
     /** @param extra more ticks to wait, because every box is answering slowly */
     void tick(long extra) {
         extraPatience = extra;
-        sinceTraffic++;
+        sinceForwarded += sinceForwarded < 0 ? 0 : 1;
         sinceHeard++;
         if (forwarded) {
             forwarded = false;
-            sinceTraffic = 0;
+            sinceForwarded = Math.max(0, sinceForwarded);
         }
         if (replied) {
             replied = false;
@@ -104,6 +104,7 @@ final class SilenceDetector {
 
     private void heard() {
         sinceHeard = 0;
+        sinceForwarded = -1;
         sinceAsked = -1;
         if (suspected) {
             suspected = false;
