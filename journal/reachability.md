@@ -32,12 +32,14 @@ From the simulator: 600 boxes, three edges and 16,384 slots, cut from every edge
 | 20 single boxes, three runs as the code changed | 2.3 to 2.4 s | 2.8, 4.5 and 3.1 s | 5.8 s | 3 s |
 | 10 single boxes among 3,000, eight edges | 2.4 s | 4.2 s | 4.2 s | 3 s |
 | A pool of 200 | 8.8 s | 13.3 s | 14.7 s | 10 s |
+| A pool of 1,000 among 3,000 | | over 25 s | | 18 s |
 
 One box's time is 1.0 s until the report, 0.3 s until the box has read it, 0.5 s until the roster names heirs, 0.5 s until the box has
 read that and released, and the claim. A stalled call in any step adds to it. Releasing before heirs are named would save about a second.
 
 A pool's 5,470 handovers take three requests each, which is 7.8 s of the spare budget after the first 2 s. Heirs also spent about 4,900
-reads on slots that had not been released yet.
+reads on slots that had not been released yet. At 3,000 boxes the pool's own reads, beats and polls throttle the bucket for a moment, and
+moves then fall to the pace of a brown-out.
 
 With real processes, a box whose firewall began to reset new connections was served again elsewhere in 2 s.
 
