@@ -381,7 +381,7 @@ final class Incarnation {
                 }
                 case ToBox.Vouch vouch -> vouching.received(edge, vouch);
                 case ToBox.Withdrawal withdrawal -> warden.withdrawn(edge, withdrawal);
-                case ToBox.Silent silent -> warden.reportedSilent(silent.box());
+                case ToBox.Silent silent -> warden.reportedSilent(edge, silent.box());
                 case ToBox.Hello _ -> {}
             }
         }

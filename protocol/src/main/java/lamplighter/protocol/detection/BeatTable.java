@@ -75,12 +75,19 @@ public final class BeatTable {
         return isOverdue(of(member.box()));
     }
 
-    /** Whether it has missed two, by the lease that its beat states. */
+    /** Whether it has missed two, by the lease that its beat states, or its witnesses miss it. */
     public boolean isSuspect(Member member) {
         ObservedBeat observed = of(member.box());
-        return observed.isRead()
-                && isOverdue(observed)
-                && missed(observed).compareTo(periodOf(observed).plus(Timings.BEAT_SLACK)) >= 0;
+        return observed.isMissedByWitnesses(context.now())
+                || (observed.isRead()
+                        && isOverdue(observed)
+                        && missed(observed).compareTo(periodOf(observed).plus(Timings.BEAT_SLACK)) >= 0);
+    }
+
+    public void reportedSilent(String box, String edge) {
+        if (member(box) != null) {
+            of(box).reportedSilent(edge, context.now());
+        }
     }
 
     /** Whether a box is waiting to be admitted. */
@@ -212,7 +219,9 @@ public final class BeatTable {
     }
 
     private boolean isOverdue(ObservedBeat observed) {
-        return Beat.signalsSeal(observed.signal) || SealRule.isOverdue(missed(observed), lull(observed), Duration.ZERO);
+        return Beat.signalsSeal(observed.signal)
+                || observed.isMissedByWitnesses(context.now())
+                || SealRule.isOverdue(missed(observed), lull(observed), Duration.ZERO);
     }
 
     /** A box states more than the usual lease when it is throttled, and then also beats less often for it. */

@@ -2,9 +2,12 @@ package lamplighter.protocol.detection;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.LocalTick;
@@ -52,6 +55,9 @@ final class ObservedBeat {
     @Nullable
     BeatAge displacement;
 
+    /** When each edge last said that the box has stopped asking it for vouches. */
+    private final Map<String, LocalTick> silentTo = new HashMap<>(0);
+
     /** The last watch that ended, because its version was replaced or has vanished. */
     private @Nullable BeatAge former;
 
@@ -62,6 +68,23 @@ final class ObservedBeat {
         this.box = box;
         score = Takeover.scoreOf(box);
         signalSince = now;
+    }
+
+    void reportedSilent(String edge, LocalTick now) {
+        silentTo.values().removeIf(at -> at.plus(Timings.LONGEST_LEASE).isBefore(now));
+        silentTo.put(edge, now);
+    }
+
+    /** Whether enough of its witnesses to have it sealed have lately found it silent. */
+    boolean isMissedByWitnesses(LocalTick now) {
+        Beat beat = silentTo.isEmpty() || !isRead() ? null : beat();
+        WitnessTerm term = beat == null ? null : beat.witnesses();
+        return term != null
+                && term.edges().stream()
+                                .map(edge -> silentTo.getOrDefault(edge, LocalTick.LONG_AGO))
+                                .filter(at -> now.isBefore(at.plus(term.lease()).plus(Timings.BEAT_SLACK)))
+                                .count()
+                        >= term.toSeal();
     }
 
     void saw(ETag tag, StoreTime stamped, StoreTime storeNow, int newSignal, LocalTick now) {

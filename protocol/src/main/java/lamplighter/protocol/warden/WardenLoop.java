@@ -68,7 +68,8 @@ final class WardenLoop {
     }
 
     /** @param early whether it is a first warning, at which the listing may not show the box's last beat yet */
-    void reported(String box, boolean early) {
+    void reported(String box, String edge, boolean early) {
+        table.reportedSilent(box, edge);
         sealer.readAhead(box, early);
         reviewSoon();
     }

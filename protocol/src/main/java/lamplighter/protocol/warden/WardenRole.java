@@ -66,13 +66,13 @@ public final class WardenRole {
     public void withdrawn(String edge, ToBox.Withdrawal withdrawal) {
         if (loop != null) {
             withdrawals.add(edge, withdrawal);
-            loop.reported(withdrawal.box(), false);
+            loop.reported(withdrawal.box(), edge, false);
         }
     }
 
-    public void reportedSilent(String box) {
+    public void reportedSilent(String edge, String box) {
         if (loop != null) {
-            loop.reported(box, true);
+            loop.reported(box, edge, true);
         }
     }
 
