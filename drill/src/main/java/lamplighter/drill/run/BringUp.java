@@ -89,7 +89,7 @@ final class BringUp {
                             }
                         })
                         .toList(),
-                /* atOnce= */ 1);
+                edges.size());
         List<String> unbound = stage.observer().awaitBound(hostnames, Time.now() + LONGEST_WAIT);
         if (!unbound.isEmpty()) {
             throw new DrillFailure("the edges show no owner for %,d hostnames, such as %s"
