@@ -12,6 +12,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -44,6 +45,23 @@ class Machine:
         ports = range(FIRST_NODE_PORT, FIRST_NODE_PORT + 2 * self.count, 2)
         at, name = self.address, f"{self.role}-{self.address.replace('.', '-')}"
         return [{"name": f"{name}-{p}", "listen": f"{at}:{p}", "admin": f"{at}:{p + 1}"} for p in ports]
+
+
+@dataclass(frozen=True)
+class Outage:
+    """A time for which the store is paused or dead."""
+
+    kill: bool
+    at_s: float
+    for_s: float
+
+
+def outage(text: str) -> Outage:
+    """Reads pause:AT:SECONDS or kill:AT:SECONDS."""
+    how, at_s, for_s = text.split(":")
+    if how not in ("pause", "kill"):
+        raise ValueError(how)
+    return Outage(how == "kill", float(at_s), float(for_s))
 
 
 def anywhere(address: str) -> str:
@@ -140,11 +158,60 @@ def listen(last_heard: dict[Machine, float]) -> None:
             members.sendto(b"ready", sender)
 
 
+class Store:
+    """The hub's store, and the outages that it has had."""
+
+    def __init__(self, out: Path, address: str) -> None:
+        """Starts it."""
+        self.log, self.audit = out / "store.log", out / "audit.jsonl"
+        self.flags = [f"--listen={anywhere(address)}", f"--data={out / 'store'}", f"--audit-log={self.audit}"]
+        self.faults: list[dict[str, object]] = []
+        self.process = self.launch()
+
+    def launch(self) -> subprocess.Popen[bytes]:
+        """Starts it on the data that it has."""
+        return start(self.log, OWN_LAUNCHER, "store", *self.flags, "--profile=reference")
+
+    def suffer(self, outages: list[Outage], time_0: float) -> None:
+        """Goes through each outage in turn."""
+        for event, away in enumerate(outages, start=2):
+            time.sleep(max(0, time_0 + away.at_s - time.time()))
+            began = time.time()
+            self.process.send_signal(signal.SIGKILL if away.kill else signal.SIGSTOP)
+            time.sleep(away.for_s)
+            if away.kill:
+                self.process.wait()
+                self.process = self.launch()
+                wait_for("the store", self.listens)
+            else:
+                self.process.send_signal(signal.SIGCONT)
+            span = {"at_ms": int(began * 1000), "until_ms": int(time.time() * 1000)}
+            self.faults.append({"event": event, "do": "store_restart", **span})
+
+    def listens(self) -> bool:
+        """Whether it takes connections."""
+        with suppress(OSError), socket.create_connection(("127.0.0.1", STORE_PORT), timeout=1):
+            return True
+        return False
+
+
+def record(out: Path, store: Store, outages: list[Outage]) -> None:
+    """Runs the drill, and times the outages from its time 0."""
+    command = list(map(str, (OWN_LAUNCHER, "drill", "--attach", out / "attach.json", "--out", out / "record")))
+    drill = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    started.append(drill)
+    for line in map(bytes.decode, drill.stdout or ()):
+        print(line, end="", flush=True)
+        if time_0 := re.search(r"time 0 is at (\d+) ms", line):
+            threading.Thread(target=store.suffer, args=(outages, int(time_0[1]) / 1000), daemon=True).start()
+    if drill.wait():
+        sys.exit("the drill failed")
+
+
 def run_hub(args: argparse.Namespace) -> None:
     """Brings the fleet up, records it, and judges the record."""
-    out, store, audit = args.out, f"{args.hub}:{STORE_PORT}", args.out / "audit.jsonl"
-    flags = [f"--listen={anywhere(store)}", f"--data={out / 'store'}", f"--audit-log={audit}", "--profile=reference"]
-    start(out / "store.log", OWN_LAUNCHER, "store", *flags)
+    out, address = args.out, f"{args.hub}:{STORE_PORT}"
+    store = Store(out, address)
     wait_for("the bucket", lambda: succeeds(args.launcher, "init"))
     if args.set and not succeeds(args.launcher, "cluster", "set", *args.set):
         sys.exit("the settings were refused")
@@ -169,8 +236,8 @@ def run_hub(args: argparse.Namespace) -> None:
     attachment = {
         "about": "A fleet on separate machines.",
         "seed": args.seed,
-        "store": store,
-        "audit_log": str(audit),
+        "store": address,
+        "audit_log": str(store.audit),
         "admin_token": os.environ["LAMPLIGHTER_ADMIN_TOKEN"],
         "edges": nodes("edge"),
         "boxes": [{"name": box["name"], "admin": box["admin"]} for box in nodes("box")],
@@ -180,10 +247,9 @@ def run_hub(args: argparse.Namespace) -> None:
         "duration_s": args.duration,
     }
     (out / "attach.json").write_text(json.dumps(attachment))
-    if not succeeds(OWN_LAUNCHER, "drill", "--attach", out / "attach.json", "--out", out / "record"):
-        sys.exit("the drill failed")
+    record(out, store, args.outage)
 
-    # Event 0 pools the deaths of machines with one box, and event 1 all the others.
+    # Event 0 pools the deaths of machines with one box, and event 1 all the others. The outages follow.
     faults = [
         {
             "event": int(machine.count > 1 or machine.role != "box"),
@@ -195,9 +261,9 @@ def run_hub(args: argparse.Namespace) -> None:
         for machine, at in list(last_heard.items())
         if at < time.time() - DEAD_AFTER_S
     ]
-    (out / "record" / "faults.json").write_text(json.dumps({"faults": faults}))
-    started[0].terminate()
-    sys.exit(not succeeds(OWN_LAUNCHER, "check", out / "record", "--audit-log", audit))
+    (out / "record" / "faults.json").write_text(json.dumps({"faults": [*faults, *store.faults]}))
+    store.process.terminate()
+    sys.exit(not succeeds(OWN_LAUNCHER, "check", out / "record", "--audit-log", store.audit))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -228,6 +294,14 @@ def parse_arguments() -> argparse.Namespace:
     hub.add_argument("--long-requests", type=int, default=0, help="open polls, streams and WebSockets, of each")
     hub.add_argument("--seed", type=int, default=1)
     hub.add_argument("--set", action="append", metavar="KEY=VALUE")
+    hub.add_argument(
+        "--outage",
+        action="append",
+        default=[],
+        type=outage,
+        metavar="pause|kill:AT:SECONDS",
+        help="stops the store, so many seconds after time 0; give several in order",
+    )
     return parser.parse_args()
 
 
