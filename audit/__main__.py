@@ -13,6 +13,12 @@ from audit.judging import verdict
 from audit.recording import run
 from audit.recording.node import StuckError
 from audit.recording.options import Options
+from audit.recording.phases import NAMES
+
+
+def _setting(text: str) -> tuple[str, str]:
+    key, value = text.split("=")
+    return key, value
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -28,7 +34,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--boxes", type=int, default=10, choices=range(5, 21), metavar="N", help="5 to 20 (default: 10)")
     add("--hostnames", type=int, default=240, metavar="N", help="how many there are at the start (default: 240)")
     add("--slots", type=int, metavar="N", help="passed to init; a small number makes apps share slots")
-    add("--witness", action="store_true", help="set witness=on")
+    add("--set", dest="settings", nargs="+", default=[], type=_setting, metavar="KEY=VALUE", help="cluster settings")
+    add("--prepare", action="store_true", help="give every box an --app-prepare program")
+    add("--only", nargs="+", choices=NAMES, metavar="PHASE", help="run just these phases, which leaves checks untested")
     add("--demo-apps", dest="real_apps", action="store_false", help="use --demo-app, not processes that keep a log")
     add("--damage", choices=DAMAGES, default=DAMAGES[0], help="what recover must mend (default: old-disk)")
     add("--first-app-port", type=int, default=28100, metavar="P", help="each box takes 80 from here (default: 28100)")
@@ -47,6 +55,9 @@ def _main() -> int:
             parser.error("--hostnames must be at least 1")
         if flags["slots"] is not None and flags["hostnames"] > 100 * flags["slots"]:
             parser.error("--slots must be at least a hundredth of --hostnames, since the store logs no large bodies")
+        if flags["prepare"] and not flags["real_apps"]:
+            parser.error("--prepare needs real apps")
+        flags["settings"] = dict(flags["settings"])
         directory.mkdir(parents=True)
         print(f"audit: seed {flags['seed']}, record in {directory}", file=sys.stderr)
         try:

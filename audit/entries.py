@@ -13,9 +13,21 @@ class Setup:
     """How the run began. `hostnames` gives the app of each hostname that no operator will touch."""
 
     seed: int
-    witness: bool
+    settings: dict[str, str]
     real_apps: bool
     hostnames: dict[str, str]
+    prepare: bool = False
+
+    def is_on(self, setting: str) -> bool:
+        """Reads a cluster setting that is off by default."""
+        return self.settings.get(setting) == "on"
+
+    def seconds(self, setting: str, default: float) -> float:
+        """Reads a cluster setting that was given in `s` or `ms`."""
+        value = self.settings.get(setting, "auto")
+        if value == "auto":
+            return default
+        return float(value[:-2]) / 1000 if value.endswith("ms") else float(value.removesuffix("s"))
 
 
 @dataclass(frozen=True)
@@ -110,7 +122,7 @@ class Command:
 
 @dataclass(frozen=True)
 class Fault:
-    """Something done to a node, until it was undone and the node was running."""
+    """Something done to a node or an app, until it was undone and the node was running."""
 
     kind: str
     node: str
@@ -182,6 +194,17 @@ class Activity:
     leaks: list[str] = field(default_factory=list)
 
 
+@dataclass(frozen=True)
+class Preparation:
+    """One whole run of the `--app-prepare` program. `leaks` names variables that it should not have got."""
+
+    at: float
+    ended: float
+    app: str
+    box: str
+    leaks: list[str] = field(default_factory=list)
+
+
 Entry = (
     Setup
     | Request
@@ -198,4 +221,5 @@ Entry = (
     | Write
     | StaleWrite
     | Activity
+    | Preparation
 )

@@ -1,4 +1,4 @@
-"""A record on disk: the audit's own journal, the store's log and the apps' log."""
+"""A record on disk: the audit's own journal, the store's log and the apps' logs."""
 
 import json
 import re
@@ -8,11 +8,12 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any, get_args
 
-from audit.entries import Activity, Entry, StaleWrite, Write
+from audit.entries import Activity, Entry, Preparation, StaleWrite, Write
 
 JOURNAL = "journal.jsonl"
 STORE_LOG = "store.jsonl"
 APP_LOG = "apps.jsonl"
+PREPARE_LOG = "prepare.jsonl"
 APP_LINE_OPENING = '{"at": '
 
 
@@ -45,8 +46,9 @@ def read(directory: Path) -> list[Entry]:
             entries.append(_write(line))
         elif line["outcome"] == "refused_generation":
             entries.append(StaleWrite(line["t"] / 1000, line["key"], line["client"]))
-    if (directory / APP_LOG).exists():
-        entries += [Activity(**line) for line in _lines(directory / APP_LOG, opening=APP_LINE_OPENING)]
+    for name, kind in ((APP_LOG, Activity), (PREPARE_LOG, Preparation)):
+        if (directory / name).exists():
+            entries += [kind(**line) for line in _lines(directory / name, opening=APP_LINE_OPENING)]
     return entries
 
 

@@ -14,13 +14,16 @@ BEATS, BINDINGS = "beats/", "apps/"
 
 @dataclass
 class Life:
-    """One incarnation: when each of its beats was stored, the lease that each stated, and its seal."""
+    """One incarnation: when each of its beats was stored, the leases that each stated, and its seal."""
 
     box: str
     incarnation: str
     beats: list[float] = field(default_factory=list, repr=False)
     leases: dict[float, float] = field(default_factory=dict, repr=False)
+    short_leases: dict[float, float] = field(default_factory=dict, repr=False)
     seal: Write | None = None
+    # Whether the seal admits that the box may still be riding on its witnesses.
+    unconfirmed: bool = False
 
     @property
     def sealed_at(self) -> float:
@@ -75,10 +78,13 @@ def lives(writes: list[Write]) -> dict[str, Life]:
             beat = json.loads(write.body)
             life = found.setdefault(beat["incarnation"], Life(write.key.removeprefix(BEATS), beat["incarnation"]))
             if beat["state"] == "SEALED":
-                life.seal = life.seal or write
+                if not life.seal:
+                    life.seal, life.unconfirmed = write, "witnesses" in beat
             elif write.client == f"box/{life.box}" and not life.seal:
                 life.beats.append(write.at)
                 life.leases[write.at] = beat["leaseMillis"] / 1000
+                if "witnesses" in beat:
+                    life.short_leases[write.at] = beat["witnesses"]["leaseMillis"] / 1000
     return found
 
 

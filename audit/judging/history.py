@@ -12,6 +12,8 @@ from audit.judging.catalog import Catalog
 
 Kind = TypeVar("Kind", bound=Entry)
 NEVER = Fault("none", STORE, math.inf, math.inf)
+# The longest short lease, for which a box may ride on once its witnesses can be reached.
+LAST_VOUCH_S = 10
 
 
 class History:
@@ -61,6 +63,29 @@ class History:
     def held(self, slot: int, box: str, generation: int) -> list[Tenure]:
         """Returns the tenures of a box on a slot at a generation."""
         return [one for one in self.tenures[slot] if (one.owner.box, one.generation) == (box, generation)]
+
+    def may_serve(self, tenure: Tenure, start: float, end: float) -> bool:
+        """Whether it was held at some instant of that time, or its owner was riding on, cut off with its witnesses."""
+        sealed = tenure.owner.sealed_at
+        if self.setup.is_on("ride-out") and tenure.owner.unconfirmed and tenure.held_between(sealed, sealed):
+            for fault in self.troubles(tenure.owner.box, sealed, sealed):
+                if fault.kind == "split" and tenure.began <= end and start <= fault.ended + LAST_VOUCH_S:
+                    return True
+        return tenure.held_between(start, end)
+
+    def incidents(self, kind: str, *phases: str) -> list[Fault]:
+        """Returns the faults of one kind that began in these phases."""
+        spans = self.phases(*phases)
+        return [one for one in self.faults if one.kind == kind and any(p.began <= one.began <= p.ended for p in spans)]
+
+    def tenures_at(self, box: str, at: float) -> list[Tenure]:
+        """Returns what a box held at that time."""
+        tenures = (one for tenures in self.tenures.values() for one in tenures)
+        return [one for one in tenures if one.owner.box == box and one.held_between(at, at)]
+
+    def slot_of(self, request: Request) -> int | None:
+        """Returns the slot of a request's hostname, if no operator changes it."""
+        return self.slots.get(self.setup.hostnames.get(request.hostname, ""))
 
     def runs(self) -> dict[str, list[Activity]]:
         """Returns the log of each run of a real app."""

@@ -12,21 +12,22 @@ from audit.judging.history import History
 DEATH_KNOWN_S = 45
 DEATH_KNOWN_AFTER_OUTAGE_S = 15
 REBOUND_S = 60
-WITNESSED_LEASE_S = 3.5
+USUAL_SHORT_LEASE_S = 3.5
 LONGEST_LEASE_S = 20
 
 
 def only_the_silent_are_sealed(history: History) -> Findings:
-    """Anyone but the box itself seals it only when its last stored beat is older than its lease."""
+    """Anyone but the box itself seals it only when its last stored beat is older than its lease, or its short one."""
     for life in history.lives.values():
         if life.seal and life.seal.client not in (f"box/{life.box}", f"guard/{life.box}"):
             silence = life.seal.at - life.beats[-1]
             stated = life.leases[life.beats[-1]]
             troubled = history.troubles(life.box, life.seal.at - stated, life.seal.at)
-            short = history.setup.witness and (
-                troubled or not history.undisturbed(life.box, life.beats[-1], life.seal.at)
-            )
-            lease = min(stated, WITNESSED_LEASE_S) if short else stated
+            lease = stated
+            witnessed = history.setup.is_on("witness") and life.beats[-1] in life.short_leases
+            if witnessed and (troubled or not history.undisturbed(life.box, life.beats[-1], life.seal.at)):
+                least = history.setup.seconds("witness-lease", USUAL_SHORT_LEASE_S)
+                lease = min(stated, max(least, life.short_leases[life.beats[-1]]))
             yield None if silence >= lease else f"sealed after {silence:.3f} s of a {lease} s lease: {life.seal}"
 
 

@@ -17,8 +17,17 @@ def boxes_claim_only_what_they_hold(history: History) -> Findings:
         for app, generation in view.generations.items():
             if app in history.slots:
                 tenures = history.held(history.slots[app], view.box, generation)
-                sound = any(tenure.held_between(view.sent, view.received) for tenure in tenures)
+                sound = any(history.may_serve(tenure, view.sent, view.received) for tenure in tenures)
                 yield None if sound else f"{view.box} would serve {app} at {generation}, at {view.sent}: {tenures}"
+
+
+def claims_follow_a_release_or_a_seal(history: History) -> Findings:
+    """No heir or standby writes its name over an owner that is unsealed, except one that `recover` has ended."""
+    for tenures in history.tenures.values():
+        for earlier, later in itertools.pairwise(tenures):
+            taken = earlier.ended == later.began and earlier.owner is not later.owner
+            if taken and later.generation < history.recovered_floor:
+                yield None if earlier.owner.sealed_at <= later.began else f"{later} displaced {earlier}"
 
 
 def one_copy_runs(history: History) -> Findings:

@@ -62,8 +62,8 @@ def interrupted_moves_finish(history: History) -> Findings:
 
 
 def planned_moves_fail_nothing(history: History) -> Findings:
-    """Drains, SIGTERM, rebalancing, `--replace`, a collection and changes to other hostnames fail no request."""
-    yield from _failures(history, "upkeep", "planned")
+    """Drains, SIGTERM, rebalancing, `--replace`, `apps restart` and `move`, and a collection fail no request."""
+    yield from _failures(history, "upkeep", "planned", "operating")
 
 
 def clean_drains_fail_nothing(history: History) -> Findings:

@@ -10,6 +10,7 @@ CATALOG_LAG_S = 15
 ROUTE_LAG_S = 20
 # `--hold-timeout`, less what an edge's clock may be off by.
 HOLD_S = 25 * 0.995
+READ_RETRIES = 2
 HELD_REASONS = ("moving", "not-owner", "stale-catalog", "lease-lapsed", "bucket-away", "starting")
 
 
@@ -17,7 +18,7 @@ def replies_come_from_the_owner(history: History) -> Findings:
     """The box that answered held the binding, at that generation and unsealed, while the request was open."""
     for request in history.served:
         tenures = history.held(history.slots.get(request.app, -1), request.box, request.generation)
-        sound = any(tenure.held_between(request.sent, request.received) for tenure in tenures)
+        sound = any(history.may_serve(tenure, request.sent, request.received) for tenure in tenures)
         yield None if sound else f"{request} has no tenure among {tenures}"
 
 
@@ -51,7 +52,7 @@ def lookups_name_an_owner(history: History) -> Findings:
             tenures = history.held(lookup.slot, lookup.box, lookup.generation)
             sound = lookup.app in history.catalog.possible(lookup.hostname, end=lookup.received) and any(
                 tenure.owner.incarnation == lookup.incarnation
-                and tenure.held_between(lookup.sent - ROUTE_LAG_S, lookup.received)
+                and history.may_serve(tenure, lookup.sent - ROUTE_LAG_S, lookup.received)
                 for tenure in tenures
             )
             yield None if sound else f"{lookup} has no tenure among {tenures}"
@@ -83,12 +84,14 @@ def requests_are_held_in_full(history: History) -> Findings:
 
 
 def apps_see_a_request_once(history: History) -> Findings:
-    """By the apps' own logs, a refused request reached none, and no request reached two."""
+    """By the apps' own logs, a refused request reached none, and only `retry-reads` gave a read to its next owners."""
     requests = {request.id: request for request in history.all(Request)}
     seen = (line for line in history.all(Activity) if line.what == "request" and line.request in requests)
     for lines in grouped(seen, lambda line: line.request):
         request = requests[lines[0].request]
-        yield f"{request} was seen as {lines}" if request.refused or len(lines) > 1 else None
+        retries = READ_RETRIES if history.setup.is_on("retry-reads") and request.method in ("GET", "HEAD") else 0
+        sound = not request.refused and len({line.generation for line in lines}) == len(lines) <= 1 + retries
+        yield None if sound else f"{request} was seen as {lines}"
 
 
 def nothing_leaks_to_apps(history: History) -> Findings:

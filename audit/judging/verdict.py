@@ -1,22 +1,50 @@
 """Runs every check, and prints the outcome."""
 
 from collections import Counter
+from collections.abc import Callable
 from typing import TextIO
 
-from audit.entries import Entry, Request
-from audit.judging import generations, liveness, one_server, operations, routing, saved
+from audit.entries import Entry, Request, Setup
+from audit.judging import apps, generations, liveness, one_server, operations, routing, saved, silence, witnesses
 from audit.judging.check import Check
 from audit.judging.history import History
 
 SHOWN = 3
-NEED_REAL_APPS: list[Check] = [
-    one_server.one_copy_runs,
-    one_server.one_app_answers_a_name,
-    one_server.apps_die_with_agent_and_guard,
-    routing.apps_see_a_request_once,
-    routing.nothing_leaks_to_apps,
-]
+# What a run must have for these checks to apply.
+NEEDS: dict[str, tuple[Callable[[Setup], bool], list[Check]]] = {
+    "real apps": (
+        lambda setup: setup.real_apps,
+        [
+            one_server.one_copy_runs,
+            one_server.one_app_answers_a_name,
+            one_server.apps_die_with_agent_and_guard,
+            routing.apps_see_a_request_once,
+            routing.nothing_leaks_to_apps,
+            apps.restarts_end_the_run,
+            apps.sick_apps_are_cured,
+        ],
+    ),
+    "--prepare": (lambda setup: setup.prepare, [apps.preparations_end_before_the_start]),
+    "retry-reads and orphan-wait": (
+        lambda setup: setup.is_on("retry-reads") and setup.seconds("orphan-wait", 0) > 0,
+        [silence.unanswered_reads_go_to_the_heir],
+    ),
+    "witness=on": (
+        lambda setup: setup.is_on("witness"),
+        [witnesses.a_quorum_hastens_the_seal, witnesses.losing_one_witness_seals_nobody],
+    ),
+    "ride-out=on": (
+        lambda setup: setup.is_on("ride-out"),
+        [
+            witnesses.reads_ride_through_an_outage,
+            witnesses.heirs_wait_for_the_unconfirmed,
+            witnesses.status_reports_the_unconfirmed,
+            witnesses.recover_asks_about_riders,
+        ],
+    ),
+}
 CHECKS: list[Check] = [
+    one_server.claims_follow_a_release_or_a_seal,
     one_server.boxes_claim_only_what_they_hold,
     generations.stored_generations_rise,
     generations.served_generations_rise,
@@ -54,7 +82,11 @@ CHECKS: list[Check] = [
     operations.the_catalog_is_as_commanded,
     operations.nodes_exit_as_documented,
     generations.crossings_raise_the_generation,
-    *NEED_REAL_APPS,
+    silence.requests_wait_for_a_silent_box,
+    silence.bystanders_fail_nothing,
+    silence.unreachable_boxes_hand_over,
+    apps.moves_reach_their_box,
+    *(check for _, checks in NEEDS.values() for check in checks),
 ]
 
 
@@ -62,9 +94,10 @@ def report(entries: list[Entry], out: TextIO) -> bool:
     """Returns whether every check passed. One that found nothing to examine has not."""
     history = History(entries)
     passed = True
+    lacking = {check: need for need, (met, checks) in NEEDS.items() if not met(history.setup) for check in checks}
     for check in CHECKS:
-        if check in NEED_REAL_APPS and not history.setup.real_apps:
-            print(f"{'skipped':9}{check.__name__:42} needs real apps", file=out)
+        if check in lacking:
+            print(f"{'skipped':9}{check.__name__:42} needs {lacking[check]}", file=out)
             continue
         findings = list(check(history))
         violations = [finding for finding in findings if finding]
@@ -79,10 +112,10 @@ def report(entries: list[Entry], out: TextIO) -> bool:
 
 def _print_figures(history: History, out: TextIO) -> None:
     outcomes = Counter(f"{request.status} {request.refused}".strip() for request in history.all(Request))
-    silence = max((silence for _, _, silence in liveness.silences(history)), default=0)
+    longest = max((seconds for _, _, seconds in liveness.silences(history)), default=0)
     gaps = [end - start for _, start, end in liveness.orphanings(history) if end < history.damage.began]
-    print(f"\nseed {history.setup.seed}", file=out)
+    print(f"\nseed {history.setup.seed}, settings {history.setup.settings}", file=out)
     print(f"{len(history.faults)} faults: {dict(Counter(fault.kind for fault in history.faults))}", file=out)
     print(f"{outcomes.total()} requests: {dict(outcomes.most_common())}", file=out)
-    print(f"longest silence of a listed member: {silence:.1f} s", file=out)
+    print(f"longest silence of a listed member: {longest:.1f} s", file=out)
     print(f"longest time from a last beat to the next owner, before the damage: {max(gaps, default=0):.1f} s", file=out)

@@ -18,6 +18,7 @@ ORPHAN_S = 30
 LOG = os.open(os.environ["AUDIT_LOG"], os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
 # The audit removes this when it ends. Nothing else would end a driver's app that its box failed to kill.
 DISKS = os.path.join(os.path.dirname(os.environ["AUDIT_LOG"]), "disks")
+HUNG = threading.Event()
 RUN = os.urandom(6).hex()
 SELF = {
     "app": os.environ["LAMPLIGHTER_APP"],
@@ -99,8 +100,14 @@ def _answer(connection: socket.socket, counter: _Counter) -> None:
         while line := lines.readline().strip():
             name, _, value = line.partition(":")
             headers[name.lower()] = value.strip()
-        if "audit-request" not in headers:
-            return  # The box is only testing whether the app listens.
+        if "audit-hang" in headers:
+            HUNG.set()
+        if HUNG.is_set():
+            threading.Event().wait()
+        if "audit-request" not in headers:  # The box is only testing whether the app listens, or answers.
+            connection.sendall(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n" if method else b"")
+            lines.read()
+            return
         leaks = [name for name, value in headers.items() if value == "from-a-client"]
         _log("request", request=int(headers["audit-request"]), leaks=leaks)
         time.sleep(float(headers.get("audit-delay", 0)))
@@ -114,6 +121,8 @@ def _answer(connection: socket.socket, counter: _Counter) -> None:
 
 
 def _main() -> None:
+    if os.path.exists(os.path.join(DISKS, str(SELF["box"]), f"{SELF['app']}.broken")):
+        raise SystemExit("the audit has broken this app on this box")
     _log("start", leaks=[name for name in os.environ if name.startswith("AWS_")])
     if "DRIVER_PROGRAM" not in os.environ:  # The example driver's container is only a process group.
         _start_child()

@@ -33,6 +33,7 @@ class Faults:
             self.kill_guard,
             self.kill_both,
             self.cut_edges,
+            self.cut_one_edge,
             self.isolate,
             self.drain,
             self.evict,
@@ -40,13 +41,13 @@ class Faults:
         ]
 
     @contextmanager
-    def noted(self, kind: str, node: Node) -> Iterator[None]:
-        """Records what happens inside as a fault."""
+    def noted(self, kind: str, node: Node | str) -> Iterator[None]:
+        """Records what happens inside as a fault of a node, or of the app of that name."""
         began = time.time()
         try:
             yield
         finally:
-            self._journal.add(Fault(kind, node.name, began, time.time()))
+            self._journal.add(Fault(kind, node if isinstance(node, str) else node.name, began, time.time()))
 
     async def kill(self, node: Node, seconds: float) -> None:
         """SIGKILL to the process alone."""
@@ -59,6 +60,11 @@ class Faults:
     async def terminate(self, node: Node, seconds: float) -> None:
         """SIGTERM."""
         await self._restart("terminate", node, signal.SIGTERM, seconds / 4)
+
+    async def stop(self, node: Node) -> None:
+        """SIGTERM, for good."""
+        with self.noted("terminate", node):
+            await node.signal(signal.SIGTERM)
 
     async def power_off(self, box: Box, seconds: float) -> None:
         """The whole machine goes silent, with no reset and no guard."""
@@ -121,6 +127,10 @@ class Faults:
     async def cut_edges(self, box: Box, seconds: float) -> None:
         """The box and the edges cannot reach each other."""
         await self._during("cut-edges", box.node, seconds, box.edges.cut())
+
+    async def cut_one_edge(self, box: Box, seconds: float) -> None:
+        """The box and the first edge cannot reach each other."""
+        await self._during("cut-edges", box.node, seconds, box.edges.cut([next(iter(box.edges))]))
 
     async def isolate(self, box: Box, seconds: float) -> None:
         """The box reaches nobody."""

@@ -11,12 +11,17 @@ from audit.record import APP_LOG, STORE_LOG, Journal
 from audit.recording.client import Address
 from audit.recording.node import ADMIN_TOKEN, LAUNCHER, Node
 from audit.recording.options import Options
-from audit.recording.wire import Wire
+from audit.recording.wire import Wire, Wires
 
 POOLS = ("dc", "cloud-a", "cloud-b")
 MAX_SKEW_S = 600
 APP_PORTS_PER_BOX = 80
+HANG_TIMEOUT_S = 8
+EDGES = ("edge-0", "edge-1", "edge-2", "outsider")
+# Each edge finds this name in a hosts file of its own, and so has its own wire to each box.
+BOXES_HOST = "boxes.localhost"
 APP = Path(__file__).with_name("app.py")
+PREPARE = Path(__file__).with_name("prepare.py")
 DRIVER = LAUNCHER.parents[1] / "examples" / "counter-app" / "driver.py"
 # The apps write to one log, in a folder that is the audit's own.
 SAME_USER = ["--app-user=root"] if os.geteuid() == 0 else []
@@ -24,11 +29,11 @@ SAME_USER = ["--app-user=root"] if os.geteuid() == 0 else []
 
 @dataclass(frozen=True)
 class Box:
-    """A box, with its wire to the bucket and the wire by which edges reach it."""
+    """A box, with its wire to the bucket and the wires by which edges reach it."""
 
     node: Node
     bucket: Wire
-    edges: Wire
+    edges: Wires
 
 
 @dataclass(frozen=True)
@@ -41,14 +46,14 @@ class Edge:
 
 
 class Fleet:
-    """Listens on a loopback address made from this process's id, so that several audits can run at once."""
+    """Listens on loopback addresses made from this process's id, so that several audits can run at once."""
 
     def __init__(self, options: Options, journal: Journal) -> None:
         """Plans the nodes, and starts none."""
         self._options = options
         self._journal = journal
         self._random = random.Random(options.seed)
-        self._host = "127." + ".".join(map(str, (os.getpid() + (64 << 16)).to_bytes(3, "big")))
+        self._host = _loopback(0)
         self._ports = iter(range(28000, 29000))
         self._wires: list[Wire] = []
         self._nodes: list[Node] = []
@@ -59,7 +64,7 @@ class Fleet:
         self.operators = self._bucket_wire()
         self.boxes = [self._box(f"box-{number}", f"box-{number}", number) for number in range(options.boxes)]
         self.twin = self._box("twin", "box-0", options.boxes)
-        self.edges = [self._edge(number) for number in range(2)]
+        *self.edges, self.outsider = [self._edge(number) for number in range(len(EDGES))]
         self.driven = self._box("driven", "driven", options.boxes + 1, driver=True)
 
     async def start_store(self) -> None:
@@ -81,9 +86,10 @@ class Fleet:
 
     def _box(self, label: str, name: str, number: int, *, driver: bool = False) -> Box:
         listen, admin, bucket = self._address(), self._address(), self._bucket_wire()
-        edges = Wire(self._address(), listen)
-        self._wires.append(edges)
-        args = ["box", *self._identity(name, number, listen, admin), f"--advertise={edges.address}", "--data=data"]
+        advertised = Address(BOXES_HOST, next(self._ports))
+        edges = Wires({edge: Wire(Address(_loopback(n), advertised.port), listen) for n, edge in enumerate(EDGES)})
+        self._wires += edges.values()
+        args = ["box", *self._identity(name, number, listen, admin), f"--advertise={advertised}", "--data=data"]
         if self._options.real_apps:
             first = self._options.first_app_port + number * APP_PORTS_PER_BOX
             by_driver = [f"--app-driver={DRIVER}", f"--app-env=DRIVER_PROGRAM={APP}"]
@@ -93,15 +99,21 @@ class Fleet:
                 f"--app-env=AUDIT_LOG={self._options.out / APP_LOG}",
                 f"--app-ports={first}-{first + APP_PORTS_PER_BOX - 1}",
                 "--idle-timeout=2s",
+                f"--hang-timeout={HANG_TIMEOUT_S}s",
+                *([f"--app-prepare={PREPARE}"] if self._options.prepare else []),
             ]
         else:
             args.append("--demo-app")
         return Box(self._node(label, args, admin, bucket.address), bucket, edges)
 
     def _edge(self, number: int) -> Edge:
-        name, listen, admin, bucket = f"edge-{number}", self._address(), self._address(), self._bucket_wire()
+        name, listen, admin, bucket = EDGES[number], self._address(), self._address(), self._bucket_wire()
         args = ["edge", *self._identity(name, number, listen, admin), "--threads=2", f"--admin-token={ADMIN_TOKEN}"]
-        return Edge(self._node(name, args, admin, bucket.address), bucket, listen)
+        node = self._node(name, args, admin, bucket.address)
+        hosts = self._options.out / f"{name}.hosts"
+        hosts.write_text(f"{_loopback(number)} {BOXES_HOST}\n")
+        node.environment["LAMPLIGHTER_JAVA_OPTS"] = f"-Djdk.net.hosts.file={hosts}"
+        return Edge(node, bucket, listen)
 
     def _identity(self, name: str, number: int, listen: Address, admin: Address) -> list[str]:
         skew = self._random.choice([-MAX_SKEW_S, MAX_SKEW_S, self._random.randint(-MAX_SKEW_S, MAX_SKEW_S)])
@@ -118,3 +130,8 @@ class Fleet:
 
     def _address(self) -> Address:
         return Address(self._host, next(self._ports))
+
+
+def _loopback(number: int) -> str:
+    offset = (os.getpid() * len(EDGES) + number) % (1 << 23)
+    return "127." + ".".join(map(str, (offset + (1 << 23)).to_bytes(3, "big")))

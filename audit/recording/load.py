@@ -54,14 +54,13 @@ class Load:
             stream.cancel()
 
     @contextmanager
-    def avoiding(self, edge: Edge) -> Iterator[None]:
-        """Takes an edge out of the load balancer."""
-        edges = self._edges
-        self._edges = [other for other in edges if other is not edge]
+    def through(self, edges: list[Edge]) -> Iterator[None]:
+        """Has the load balancer use these edges."""
+        usual, self._edges = self._edges, edges
         try:
             yield
         finally:
-            self._edges = edges
+            self._edges = usual
 
     async def finish(self) -> None:
         """Waits for the requests that are open now."""

@@ -47,7 +47,7 @@ class Node:
         self.admin = admin
         self.disk = out / "disks" / name
         self._args = args
-        self._environment = environment(endpoint)
+        self.environment = environment(endpoint)
         self._output = out / "logs" / f"{name}.log"
         self._journal = log
         self._life: asyncio.Task[None] | None = None
@@ -68,7 +68,7 @@ class Node:
         self._output.parent.mkdir(exist_ok=True)
         with self._output.open("a") as log:
             process = await asyncio.create_subprocess_exec(
-                LAUNCHER, *self._args, env=self._environment, cwd=self.disk, stdout=log, stderr=log
+                LAUNCHER, *self._args, env=self.environment, cwd=self.disk, stdout=log, stderr=log
             )
         self.pid = process.pid
         self._life = asyncio.create_task(self._note_exit(process))

@@ -14,7 +14,14 @@ class Options:
     boxes: int
     hostnames: int
     slots: int | None
-    witness: bool
+    settings: dict[str, str]
+    prepare: bool
+    only: list[str] | None
     real_apps: bool
     damage: str
     first_app_port: int
+
+    @property
+    def rides_out(self) -> bool:
+        """Whether a box that is lost with its witnesses needs an operator's word."""
+        return self.settings.get("ride-out") == "on"

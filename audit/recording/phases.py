@@ -15,6 +15,7 @@ from audit.recording.client import exchange
 from audit.recording.crossing import Crosser
 from audit.recording.faults import Faults
 from audit.recording.fleet import Box, Fleet
+from audit.recording.incidents import Incidents, steady_hostnames
 from audit.recording.load import Load
 from audit.recording.node import Node
 from audit.recording.operators import Console, Mover, Operator
@@ -22,8 +23,14 @@ from audit.recording.options import Options
 
 BoxFault = Callable[[Box, float], Awaitable[None]]
 
+NAMES = (
+    *("upkeep", "outage", "abandoned", "planned", "operating", "drains", "second-outage", "sick", "death"),
+    *("site-loss", "unreachable", "split", "crossing", "blackout", "storm", "survivor", "damage"),
+)
 PLANNED_S = 12
 LONGER_THAN_ANY_LEASE_S = 24
+RIDDEN_OUTAGE_S = 34
+UNCONFIRMED_S = 8
 LONG_PAUSE_S = 40
 PAST_THE_DEADLINE_S = 62
 DAMAGED_S = 8
@@ -69,13 +76,20 @@ class Phases:
 
     def in_order(self) -> dict[str, Callable[[], Awaitable[None]]]:
         """Names the phases as the record does."""
+        incidents = Incidents(self._options, self._fleet, self._faults, self._console, self._load)
         return {
             "upkeep": self._upkeep,
             "outage": self._outage,
             "abandoned": self._abandoned,
             "planned": self._planned,
+            "operating": incidents.operating,
             "drains": self._drains,
             "second-outage": self._second_outage,
+            "sick": incidents.sick,
+            "death": incidents.death,
+            "site-loss": incidents.site_loss,
+            "unreachable": incidents.unreachable,
+            "split": incidents.split,
             "crossing": self._crossing,
             "blackout": self._blackout,
             "storm": self._storm,
@@ -101,7 +115,7 @@ class Phases:
         self._faults.note_environments(driven)
         awake = []
         for box in (driven, other):
-            awake += (await _steady_hostnames(box))[:4]
+            awake += list(await steady_hostnames(box))[:4]
         await self._load.sweep(awake)
         await asyncio.gather(self._faults.kill_both(driven, 9, restart=False), self._faults.kill_both(other, 9))
 
@@ -128,7 +142,8 @@ class Phases:
 
     async def _drain_boxes(self) -> None:
         for number, box in enumerate(self._random.sample(self._fleet.boxes, DRAINS)):
-            async with self._load.aimed_at(await _steady_hostnames(box) or [self._load.pick()], DRAIN_REQUESTS_PER_S):
+            hostnames = list(await steady_hostnames(box)) or [self._load.pick()]
+            async with self._load.aimed_at(hostnames, DRAIN_REQUESTS_PER_S):
                 await asyncio.sleep(2)
                 await (self._faults.drain(box, 0) if number % 2 else self._faults.terminate(box.node, 0))
             await box.node.ready()
@@ -137,7 +152,7 @@ class Phases:
         edge = self._random.choice(self._fleet.edges)
         async with self._load.aimed_at([self._load.pick()], DRAIN_REQUESTS_PER_S):
             await asyncio.sleep(2)
-            with self._load.avoiding(edge):
+            with self._load.through([other for other in self._fleet.edges if other is not edge]):
                 await asyncio.sleep(0.4)  # What was sent has arrived, and the slow requests are still in hand.
                 await self._faults.terminate(edge.node, 0)
                 await edge.node.ready()
@@ -171,7 +186,7 @@ class Phases:
         """The bucket is away, and nothing else is wrong."""
         await self._quiet()
         fault = self._random.choice([self._faults.kill, self._faults.pause])
-        await fault(self._fleet.store, LONGER_THAN_ANY_LEASE_S)
+        await fault(self._fleet.store, RIDDEN_OUTAGE_S if self._options.rides_out else LONGER_THAN_ANY_LEASE_S)
         await asyncio.sleep(8)
 
     async def _blackout(self) -> None:
@@ -216,6 +231,10 @@ class Phases:
                 while time.time() < deadline and not await self._all_on_one_box():
                     await asyncio.sleep(1)
             await self._fleet.start_nodes()
+        if self._options.rides_out:
+            await asyncio.sleep(UNCONFIRMED_S)
+            await self._console.run("status")
+            await asyncio.gather(*(self._console.run("confirm-down", box.node.name) for box in lost))
 
     async def _damage(self) -> None:
         """The bucket goes back in time or loses an object, and is recovered."""
@@ -243,7 +262,9 @@ class Phases:
                 key = "roster" if self._options.damage == "lost-roster" else "apps/0"
                 await damage.delete(store.admin, key)
             await asyncio.sleep(DAMAGED_S)
-            await self._console.insist("recover", "--json")
+            if self._options.rides_out:
+                await self._console.run("recover", "--json")
+            await self._console.insist("recover", "--json", *(["--none-cut-off"] if self._options.rides_out else []))
 
     def _deck(self, draws: random.Random) -> Iterator[BoxFault]:
         """Deals every kind of fault once before any comes again."""
@@ -282,7 +303,10 @@ class Phases:
 
     async def _all_on_one_box(self) -> bool:
         status = await self._console.run("status", "--json")
-        return status.code == 0 and status.fields()["boxes"] == 1
+        fields = status.fields()
+        if fields.get("boxes") != 1:
+            return False
+        return fields["moving_slots"] == 0 if self._options.rides_out else status.code == 0
 
     async def _quiet(self) -> None:
         """Waits for rebalancing to end, so that any later move is the outage's doing.
@@ -297,11 +321,6 @@ class Phases:
             calm = calm + 1 if whole else 0
             if calm == 3:
                 return
-
-
-async def _steady_hostnames(box: Box) -> list[str]:
-    held = (await exchange(box.node.admin, "GET", "/v1/hostnames", 10)).fields().get("hostnames", [])
-    return [row["hostname"] for row in held if row["hostname"].startswith("site-")]
 
 
 def _on_node(fault: Callable[[Node, float], Awaitable[None]], box: Box, seconds: float) -> Awaitable[None]:

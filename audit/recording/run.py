@@ -48,7 +48,7 @@ async def record(options: Options) -> None:
 async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
     # One app in five has two hostnames.
     hostnames = {f"site-{n}.test": f"app-{n - (n % 6 == 5)}" for n in range(options.hostnames)}
-    journal.add(Setup(options.seed, options.witness, options.real_apps, hostnames))
+    journal.add(Setup(options.seed, options.settings, options.real_apps, hostnames, options.prepare))
     console = Console(fleet.operators.address, journal)
     await _prepare(options, fleet, console, hostnames)
     operators = [Operator(name, console, options.seed) for name in ("north", "south")]
@@ -81,8 +81,9 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
     background = [asyncio.create_task(watcher) for watcher in watchers]
     async with load.aimed_at(crossing, CROSSING_REQUESTS_PER_S):
         for name, act in phases.in_order().items():
-            await phase(name, act)
-            await console.insist("hosts", "list", "--json")
+            if name in (options.only or [name]):
+                await phase(name, act)
+                await console.insist("hosts", "list", "--json")
     for task in background:
         if not task.cancel():
             task.result()  # It can only have failed, and the record is then incomplete.
@@ -96,5 +97,5 @@ async def _prepare(options: Options, fleet: Fleet, console: Console, hostnames: 
     listing = options.out / "hostnames.csv"
     listing.write_text("hostname,app\n" + "".join(f"{hostname},{app}\n" for hostname, app in hostnames.items()))
     await console.insist("hosts", "import", str(listing))
-    if options.witness:
-        await console.insist("cluster", "set", "witness=on")
+    if options.settings:
+        await console.insist("cluster", "set", *(f"{key}={value}" for key, value in options.settings.items()))

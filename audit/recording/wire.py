@@ -4,7 +4,7 @@ import asyncio
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 from audit.entries import Ack
 from audit.record import Journal
@@ -60,6 +60,18 @@ class Wire:
                 )
         finally:
             writer.close()
+
+
+class Wires(dict[str, Wire]):
+    """The wires to one box, by the name of the edge at their other end."""
+
+    @contextmanager
+    def cut(self, edges: list[str] | None = None) -> Iterator[None]:
+        """Cuts the box off from these edges, or from all."""
+        with ExitStack() as cuts:
+            for edge in edges or self:
+                cuts.enter_context(self[edge].cut())
+            yield
 
 
 class _Tap:

@@ -20,14 +20,27 @@ from audit.entries import (
     Serving,
     StaleWrite,
 )
-from audit.judging import generations, liveness, one_server, operations, routing, saved, verdict
+from audit.judging import (
+    apps,
+    generations,
+    liveness,
+    one_server,
+    operations,
+    routing,
+    saved,
+    silence,
+    verdict,
+    witnesses,
+)
 from audit.judging.check import Check
 from audit.judging.history import History
+from audit.tests import sound
 from audit.tests.sound import (
     CLAIM,
     COLLECTED,
     COMMIT,
     CROSSED,
+    DEFAULTS,
     DRAIN,
     FLOOR,
     HANDED_OVER,
@@ -36,7 +49,6 @@ from audit.tests.sound import (
     RECOVERED,
     SEAL,
     SETUP,
-    WITNESSED,
     beat,
     bind,
     blog,
@@ -44,6 +56,8 @@ from audit.tests.sound import (
     doctored,
     failed,
     listing,
+    read,
+    refused,
     served,
     zoned,
 )
@@ -60,8 +74,58 @@ UNKNOWN_WHILE_MOVING = (replace(REPLACE, ended=135), failed(132, "GET", 404, "un
 LATE_ANSWER = Activity(67.2, "answer", "wild", "wild", "box-1", 1, request=62)
 LATE_CLAIM = bind(161, 10.5, "box-1", 2, 1)
 STALE_VIEW = Members("box-1", 146, 146.1, ["box-0'", "box-1'"])
+WITNESSED = beat(100.1, "box-0", short=1)
+SEEN_AGAIN = Activity(-346.5, "request", "heir", "cart", "box-6", 4, request=sound.RETRIED.id)
+
+
+def instead(old: Entry, new: Entry, *added: Entry) -> list[Entry]:
+    """Returns the sound record with one entry replaced."""
+    return doctored(new, *added, without=(old,))
+
 
 BROKEN: Cases = {
+    one_server.claims_follow_a_release_or_a_seal: {"a standby is early": instead(CLAIM, replace(CLAIM, at=107))},
+    silence.requests_wait_for_a_silent_box: {
+        "refused before the seal": doctored(DEFAULTS, refused(sound.WAITED), without=(SETUP, sound.WAITED)),
+        "sent to the dead box": instead(sound.WAITED, replace(sound.WAITED, status=502)),
+        "an orphan is refused under orphan-wait": doctored(refused(read(-347.6, "cart", "", 0))),
+    },
+    silence.unanswered_reads_go_to_the_heir: {"it fails": instead(sound.RETRIED, replace(sound.RETRIED, status=502))},
+    silence.bystanders_fail_nothing: {"a refusal": instead(sound.BYSTANDER, refused(sound.BYSTANDER))},
+    silence.unreachable_boxes_hand_over: {
+        "it keeps its slot": doctored(without=(sound.GIVEN_UP, claim(4, -322.5, -323, "box-7", 4))),
+        "a request does not wait": instead(sound.FOLLOWED, refused(sound.FOLLOWED)),
+    },
+    witnesses.a_quorum_hastens_the_seal: {"it takes 20 s": instead(sound.FAST_SEAL, replace(sound.FAST_SEAL, at=-330))},
+    witnesses.losing_one_witness_seals_nobody: {"a bystander": doctored(beat(-340.5, "box-6", "SEALED", by="box-1"))},
+    witnesses.reads_ride_through_an_outage: {
+        "it is held": instead(sound.RIDDEN, replace(sound.RIDDEN, received=-159)),
+        "it is refused": instead(sound.RIDDEN, refused(sound.RIDDEN)),
+    },
+    witnesses.heirs_wait_for_the_unconfirmed: {
+        "it wakes during a split": doctored(Activity(-265, "start", "early", "cart", "box-8", 5)),
+        "it would serve during a split": doctored(Serving("box-8", -265, -264.9, {"cart": 5})),
+        "it wakes with no word from an operator": doctored(without=(sound.CONFIRM,)),
+    },
+    witnesses.status_reports_the_unconfirmed: {
+        "it exits 0": instead(sound.WAITING, replace(sound.WAITING, code=0)),
+        "it does not say why": instead(sound.WAITING, replace(sound.WAITING, output="")),
+    },
+    witnesses.recover_asks_about_riders: {"it does not": instead(sound.ASKED, replace(sound.ASKED, errors=""))},
+    apps.restarts_end_the_run: {
+        "it runs on": doctored(Activity(-391, "tick", "restarted", "cart", "box-6", 1)),
+        "the generation rises": instead(sound.RESTART, replace(sound.RESTART, ended=-388)),
+        "it fails": instead(sound.RESTART, replace(sound.RESTART, code=1)),
+    },
+    apps.moves_reach_their_box: {
+        "it returns too soon": instead(sound.MOVE, replace(sound.MOVE, ended=-389.2)),
+        "another box gets it": instead(sound.MOVE, replace(sound.MOVE, args=["apps", "move", "cart", "--to", "box-1"])),
+    },
+    apps.sick_apps_are_cured: {"it hangs on": instead(sound.CURED, replace(sound.CURED, status=504))},
+    apps.preparations_end_before_the_start: {
+        "the app starts meanwhile": doctored(Activity(-389.3, "start", "early", "cart", "box-5", 2)),
+        "it gets a token": instead(sound.PREPARED, replace(sound.PREPARED, leaks=["LAMPLIGHTER_STATE_TOKEN"])),
+    },
     one_server.boxes_claim_only_what_they_hold: {
         "after its seal": doctored(Serving("box-0", 108.5, 108.6, {"shop": 1})),
         "before its claim": doctored(Serving("box-1", 108.5, 108.6, {"shop": 2})),
@@ -128,9 +192,13 @@ BROKEN: Cases = {
     },
     liveness.only_the_silent_are_sealed: {
         "within its lease": doctored(beat(107.9, "box-0", "SEALED", by="box-1")),
-        "within the short lease": doctored(WITNESSED, beat(103, "box-0", "SEALED", by="box-1"), without=(SETUP,)),
+        "within the short lease": doctored(WITNESSED, beat(101, "box-0", "SEALED", by="box-1")),
+        "within a longer one that it stated": doctored(
+            beat(100.1, "box-0", short=3), beat(103, "box-0", "SEALED", by="box-1")
+        ),
+        "on a short lease that nobody set": instead(SETUP, DEFAULTS),
         "a healthy box on the short lease": doctored(
-            WITNESSED, beat(305, "box-1", "SEALED", by="box-2"), without=(SETUP,)
+            beat(300.1, "box-1", short=1), beat(305, "box-1", "SEALED", by="box-2")
         ),
     },
     liveness.only_the_sealed_are_dropped: {"before the seal": doctored(Members("box-1", 105, 105.1, ["box-1'"]))},
@@ -145,6 +213,9 @@ BROKEN: Cases = {
     liveness.edges_serve_everything_again: {"one stays dark": doctored(Phase("survivor", 200, 270, ["shop.test"]))},
     routing.replies_come_from_the_owner: {
         "the old owner": doctored(served(115, "GET", "box-0", 1, 1)),
+        "a box that was sealed as stopped": instead(sound.UNCONFIRMED, beat(-279, "box-7", "SEALED", by="box-1")),
+        "a cut-off box, without ride-out": instead(SETUP, replace(SETUP, settings={"witness": "on"})),
+        "a cut-off box, long after it is reached": doctored(read(-249, "cart", "box-7", 4)),
         "the heir, too soon": doctored(served(105, "GET", "box-1", 2, 1)),
     },
     routing.replies_come_from_the_right_app: {
@@ -169,7 +240,10 @@ BROKEN: Cases = {
     },
     routing.apps_see_a_request_once: {
         "refused, but seen": doctored(replace(OLD_RUN, what="request", request=104)),
-        "seen twice": doctored(replace(OLD_RUN, what="request", request=10)),
+        "a POST is seen twice": doctored(replace(OLD_RUN, what="request", request=10, generation=2)),
+        "a read is seen twice, without retry-reads": instead(SETUP, DEFAULTS),
+        "one owner sees a read twice": doctored(replace(SEEN_AGAIN, generation=3)),
+        "a read is sent a fourth time": doctored(SEEN_AGAIN, replace(SEEN_AGAIN, generation=5)),
     },
     routing.nothing_leaks_to_apps: {
         "a key": doctored(replace(OLD_RUN, what="start", leaks=["AWS_ACCESS_KEY_ID"])),
@@ -212,6 +286,15 @@ BROKEN: Cases = {
 }
 
 ALLOWED: Cases = {
+    routing.apps_see_a_request_once: {"a read is sent a third time": doctored(SEEN_AGAIN)},
+    silence.requests_wait_for_a_silent_box: {
+        "an orphan is refused by default": instead(SETUP, DEFAULTS, refused(read(-347.6, "cart", "", 0))),
+    },
+    witnesses.reads_ride_through_an_outage: {
+        "a commit is unsettled": instead(
+            sound.RIDDEN, refused(sound.RIDDEN), replace(read(-190, "mail", "", 0), method="POST", status=502)
+        ),
+    },
     one_server.one_app_answers_a_name: {
         "a frozen machine wakes for an instant": doctored(Fault("pause", "box-1", 62.5, 67), LATE_ANSWER),
     },
@@ -233,7 +316,7 @@ ALLOWED: Cases = {
         "an old disk undoes a deletion": doctored(*RESTORE, DELETE, served(295, "GET", "box-1", FLOOR + 1, 1)),
     },
     liveness.only_the_silent_are_sealed: {
-        "the short lease": doctored(WITNESSED, beat(104, "box-0", "SEALED", by="box-1"), without=(SETUP, SEAL)),
+        "the short lease": instead(SEAL, beat(101.2, "box-0", "SEALED", by="box-1"), WITNESSED),
     },
     liveness.only_the_sealed_are_dropped: {
         "a restore lost its beat": doctored(Fault("old-disk", STORE, 101, 109), without=(SEAL,))
@@ -265,6 +348,7 @@ class ChecksTest(unittest.TestCase):
         """Otherwise the doctored ones would prove nothing."""
         out = io.StringIO()
         self.assertTrue(verdict.report(doctored(), out), out.getvalue())
+        self.assertNotIn("skipped", out.getvalue())
 
     def test_every_check_fails_when_its_promise_is_broken(self) -> None:
         """No check is without such a case, and each case fails the whole audit."""

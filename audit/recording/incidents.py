@@ -1,0 +1,120 @@
+"""Phases in which one thing goes wrong in a healthy fleet, so that the judge can ask what each request got."""
+
+import asyncio
+import random
+from contextlib import ExitStack
+
+from audit.recording.client import exchange
+from audit.recording.faults import Faults
+from audit.recording.fleet import HANG_TIMEOUT_S, Box, Fleet
+from audit.recording.load import Load
+from audit.recording.operators import Console
+from audit.recording.options import Options
+
+REQUESTS_PER_S = 40
+# Past the default lease and the heirs' claims.
+DEATH_S = 14
+UNREACHABLE_S = 12
+# Past the longest lease, the seal and the heirs' claims.
+SPLIT_S = 40
+AFTER_SPLIT_S = 8
+BROKEN_S = 15
+
+
+class Incidents:
+    """Each aims more requests at the hostnames that it concerns."""
+
+    def __init__(self, options: Options, fleet: Fleet, faults: Faults, console: Console, load: Load) -> None:
+        """Takes a running fleet."""
+        self._options = options
+        self._fleet = fleet
+        self._faults = faults
+        self._console = console
+        self._load = load
+        self._random = random.Random(f"{options.seed} incidents")
+
+    async def operating(self) -> None:
+        """A busy app is restarted, moved to a named box, and moved again."""
+        box, held = await self._victim()
+        hostname, app = next(iter(held.items()))
+        other = self._random.choice([other for other in self._fleet.boxes if other is not box])
+        async with self._load.aimed_at([hostname], REQUESTS_PER_S):
+            for args in (["restart", app], ["move", app, "--to", other.node.name], ["restart", app], ["move", app]):
+                await asyncio.sleep(1.5)
+                await self._console.run("apps", *args)
+            await asyncio.sleep(1)
+
+    async def sick(self) -> None:
+        """One app hangs, and a client gives up on it. Another stops starting on its box."""
+        if not self._options.real_apps:
+            return
+        box, held = await self._victim()
+        (hanging, hung), *_, (failing, broken) = held.items()
+        marker = box.node.disk / f"{broken}.broken"
+        with self._faults.noted("hang", hung), self._faults.noted("no-start", broken):
+            marker.touch()
+            await self._console.insist("apps", "restart", broken)
+            await exchange(self._fleet.edges[0].listen, "GET", "/", 2, {"Host": hanging, "Audit-Hang": "yes"})
+            async with self._load.aimed_at([hanging, failing], REQUESTS_PER_S / 4):
+                await asyncio.sleep(HANG_TIMEOUT_S + BROKEN_S)
+            marker.unlink()
+
+    async def death(self) -> None:
+        """A busy box loses power."""
+        box, held = await self._victim()
+        async with self._load.aimed_at(list(held)[:6], REQUESTS_PER_S):
+            await asyncio.sleep(2)
+            await self._faults.power_off(box, DEATH_S)
+
+    async def site_loss(self) -> None:
+        """A busy box and one edge lose power together."""
+        box, held = await self._victim()
+        lost, *others = self._random.sample(self._fleet.edges, len(self._fleet.edges))
+        with self._load.through(others):
+            async with self._load.aimed_at(list(held)[:6], REQUESTS_PER_S):
+                await asyncio.sleep(2)
+                await asyncio.gather(self._faults.power_off(box, DEATH_S), self._faults.pause(lost.node, DEATH_S))
+
+    async def unreachable(self) -> None:
+        """A busy box goes on beating, and no edge reaches it."""
+        box, held = await self._victim()
+        async with self._load.aimed_at(list(held)[:6], REQUESTS_PER_S):
+            await asyncio.sleep(2)
+            await self._faults.cut_edges(box, UNREACHABLE_S)
+
+    async def split(self) -> None:
+        """A box and every edge lose the bucket and the other boxes, and keep each other. A new edge serves the rest."""
+        box, held = await self._victim()
+        inside, outsider = self._fleet.edges, self._fleet.outsider
+        async with self._load.aimed_at(list(held), REQUESTS_PER_S):
+            await asyncio.sleep(2)
+            with ExitStack() as cuts:
+                cuts.enter_context(self._faults.noted("split", box.node))
+                cuts.enter_context(box.bucket.cut())
+                cuts.enter_context(box.edges.cut([outsider.node.name]))
+                for other in (other for other in self._fleet.boxes if other is not box):
+                    cuts.enter_context(self._faults.noted("cut-edges", other.node))
+                    cuts.enter_context(other.edges.cut([edge.node.name for edge in inside]))
+                for edge in inside:
+                    cuts.enter_context(self._faults.noted("cut-bucket", edge.node))
+                    cuts.enter_context(edge.bucket.cut())
+                await outsider.node.start()
+                with self._load.through([*inside, outsider, outsider]):
+                    await asyncio.sleep(SPLIT_S)
+            with self._load.through([*inside, outsider]):
+                await asyncio.sleep(AFTER_SPLIT_S)
+        await self._load.finish()
+        await self._faults.stop(outsider.node)
+
+    async def _victim(self) -> tuple[Box, dict[str, str]]:
+        """Picks among the boxes that hold a fair share, once the faults before have had time to pass."""
+        await asyncio.sleep(3)
+        held = [(box, await steady_hostnames(box)) for box in self._fleet.boxes]
+        held.sort(key=lambda one: len(one[1]), reverse=True)
+        return self._random.choice(held[: len(held) // 2])
+
+
+async def steady_hostnames(box: Box) -> dict[str, str]:
+    """Returns the hostnames that a box serves and no operator changes, with their apps."""
+    held = (await exchange(box.node.admin, "GET", "/v1/hostnames", 10)).fields().get("hostnames", [])
+    return {row["hostname"]: row["app"] for row in held if row["hostname"].startswith("site-")}
