@@ -127,8 +127,9 @@ record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since,
         return stampsAgree && !now.isBefore(watchEnds(stated));
     }
 
-    boolean hasGoneBack() {
-        return order == Order.WENT_BACK;
+    /** If so, its box may have named other witnesses since, and the word of those in its body proves nothing. */
+    boolean mayHaveGoneBack() {
+        return order != Order.FORWARD;
     }
 
     private Duration leaseFor(Duration stated) {

@@ -89,16 +89,17 @@ public final class Sealer {
                 beat == null ? null : beat.lease(),
                 table.missed(observed),
                 table.lull(observed),
-                beat == null ? null : withdrawals.against(beat),
+                beat == null || age.mayHaveGoneBack() ? null : withdrawals.against(beat),
                 withdrawals.calmSince());
     }
 
     private void seal(ObservedBeat observed, Beat beat, SealRule.Seal seal) {
         String cause = (seal.witnessed() ? "its witnesses heard nothing for %s" : "silent for its lease of %s")
                 .formatted(Spans.text(seal.lease()));
-        Beat sealed = seal.mayRideOn() == null
+        WitnessTerm mayRideOn = requireNonNull(observed.age).mayHaveGoneBack() ? lostTerm() : seal.mayRideOn();
+        Beat sealed = mayRideOn == null
                 ? beat.sealed(context.uniqueId(), cause, true)
-                : beat.sealedUnconfirmed(context.uniqueId(), cause, seal.mayRideOn());
+                : beat.sealedUnconfirmed(context.uniqueId(), cause, mayRideOn);
         scanner.rewrite(
                 observed,
                 sealed,
@@ -125,12 +126,17 @@ public final class Sealer {
                 member.profile(),
                 member.state(),
                 member.admitted(),
-                follower.roster().settings().rideOut() ? WitnessTerm.UNKNOWN : null);
+                lostTerm());
         scanner.rewrite(
                 observed,
                 standIn.evicted(context.uniqueId(), cause),
                 () -> context.report(
                         Event.BARRED_UNREADABLE,
                         "barred incarnation %s of %s: %s".formatted(member.incarnation(), member.box(), cause)));
+    }
+
+    /** The term on which a box may be riding if its last beat is lost. An older version may name another. */
+    private @Nullable WitnessTerm lostTerm() {
+        return follower.roster().settings().rideOut() ? WitnessTerm.UNKNOWN : null;
     }
 }

@@ -24,7 +24,7 @@ final class WitnessedSealRule {
             return SealRule.FOR_NEWS;
         }
         Duration lease = testimony.term().lease();
-        boolean old = testimony.proof() == Proof.STOPPED_AND_OLD && !age.hasGoneBack();
+        boolean old = testimony.proof() == Proof.STOPPED_AND_OLD;
         LocalTick due = old ? notBefore : notBefore.orLater(age.watchEnds(lease));
         if (now.isBefore(due)) {
             return new SealRule.Wait(due);

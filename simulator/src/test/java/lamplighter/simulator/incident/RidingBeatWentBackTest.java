@@ -1,0 +1,43 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.simulator.check.IncarnationHistory;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.store.StoredObject;
+import org.junit.jupiter.api.Test;
+
+/** A beat goes back to a version that names an older term than the one that its box rides on. */
+class RidingBeatWentBackTest extends Incident {
+    @Test
+    void aWithdrawalFromTheOlderTermDoesNotLetTheHeirWake() {
+        open(6, 3, 1, WITNESSED.withRideOut(true));
+        BoxMachine box = owner();
+        IncarnationHistory life = lifeOf(box);
+        String key = Beat.key(box.name());
+        StoredObject old = fleet.store().table().peek(key);
+        var oldTerm = life.lastBeat().witnesses();
+        edge().kill();
+        edge().start();
+        runFor(30);
+        assertThat(life.lastBeat().witnesses()).isNotNull().isNotEqualTo(oldTerm);
+
+        box.uplink().cut(FOR_GOOD);
+        runFor(0.7);
+        Map<String, StoredObject> objects = fleet.store().table().backup();
+        objects.put(key, old);
+        fleet.store().table().restore(objects);
+        runUntilShopLeaves(box);
+        for (int step = 0; step < 100; step++) {
+            assertThat(serves(box) && serves(owner())).as("both boxes serve").isFalse();
+            runFor(0.1);
+        }
+
+        box.powerOff();
+        complete(fleet.operator().confirmDown(List.of(box.name())));
+        runUntil(() -> serves(owner()));
+    }
+}
