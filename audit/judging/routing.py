@@ -11,6 +11,8 @@ ROUTE_LAG_S = 20
 # `--hold-timeout`, less what an edge's clock may be off by.
 HOLD_S = 25 * 0.995
 READ_RETRIES = 2
+# An edge that has lost the bucket for this long, by its last read before that, gives up on its catalog.
+CUT_OFF_S = 15 - 3
 HELD_REASONS = ("moving", "not-owner", "stale-catalog", "lease-lapsed", "bucket-away", "starting")
 
 
@@ -73,10 +75,14 @@ def failures_are_explained(history: History) -> Findings:
 
 
 def requests_are_held_in_full(history: History) -> Findings:
-    """A refusal for a reason that may pass comes only after the whole hold, unless the edge is shutting down."""
+    """A refusal for a reason that may pass comes only after the whole hold, unless the edge is stopping or cut off."""
     for request in history.all(Request):
         faults = history.troubles(request.edge, request.sent, request.received)
-        if request.refused in HELD_REASONS and not any(fault.kind == "terminate" for fault in faults):
+        stale = request.refused == "stale-catalog" and any(
+            fault.kind in ("cut-bucket", "lose-replies") and fault.began + CUT_OFF_S <= request.received
+            for fault in history.troubles(request.edge, request.sent - CATALOG_LAG_S, request.received)
+        )
+        if request.refused in HELD_REASONS and not stale and not any(fault.kind == "terminate" for fault in faults):
             waited = request.received - request.sent
             yield None if waited >= HOLD_S else f"{request} was held for only {waited:.1f} s"
         elif request.status == 200 and request.received - request.sent > 1:

@@ -74,6 +74,7 @@ UNKNOWN_WHILE_MOVING = (replace(REPLACE, ended=135), failed(132, "GET", 404, "un
 LATE_ANSWER = Activity(67.2, "answer", "wild", "wild", "box-1", 1, request=62)
 LATE_CLAIM = bind(161, 10.5, "box-1", 2, 1)
 STALE_VIEW = Members("box-1", 146, 146.1, ["box-0'", "box-1'"])
+STALE = failed(125, "GET", 503, "stale-catalog")
 WITNESSED = beat(100.1, "box-0", short=1)
 SEEN_AGAIN = Activity(-346.5, "request", "heir", "cart", "box-6", 4, request=sound.RETRIED.id)
 
@@ -228,7 +229,10 @@ BROKEN: Cases = {
         "a wildcard while it moves": doctored(REPLACE, replace(served(130, "GET", "box-1", 2, 2), app="wild")),
     },
     routing.recovered_replies_follow_the_new_catalog: {"the lost one": doctored(blog(295, FLOOR + 1, "diary"))},
-    routing.requests_are_held_in_full: {"it is refused at once": doctored(failed(125, "GET", 503, "moving"))},
+    routing.requests_are_held_in_full: {
+        "it is refused at once": doctored(failed(125, "GET", 503, "moving")),
+        "its edge has only just lost the bucket": doctored(STALE, Fault("cut-bucket", "edge-0", 120, 130)),
+    },
     routing.lookups_name_an_owner: {
         "long dead": doctored(Lookup("edge-1", "shop.test", 130, 130.1, 200, "shop", 0, "box-0", "box-0'", 1)),
         "not yet claimed": doctored(Lookup("edge-1", "shop.test", 105, 105.1, 200, "shop", 0, "box-1", "box-1'", 2)),
@@ -286,6 +290,9 @@ BROKEN: Cases = {
 }
 
 ALLOWED: Cases = {
+    routing.requests_are_held_in_full: {
+        "its edge is cut off": doctored(STALE, Fault("cut-bucket", "edge-0", 110, 130))
+    },
     routing.apps_see_a_request_once: {"a read is sent a third time": doctored(SEEN_AGAIN)},
     silence.requests_wait_for_a_silent_box: {
         "an orphan is refused by default": instead(SETUP, DEFAULTS, refused(read(-347.6, "cart", "", 0))),

@@ -121,12 +121,8 @@ public final class Sealer {
             return; // The whole bucket may be lost, and must not be quietly filled again.
         }
         String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
-        Beat standIn = Beat.standIn(
-                member.incarnation(),
-                member.profile(),
-                member.state(),
-                member.admitted(),
-                lostTerm());
+        Beat standIn =
+                Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted(), lostTerm());
         scanner.rewrite(
                 observed,
                 standIn.evicted(context.uniqueId(), cause),
