@@ -11,7 +11,7 @@ import java.util.List;
 import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.StoreWrite;
 
-/** Streams a record past its readers, and fills the ledger on the way. */
+/** Streams a record past its readers, and fills the history on the way. */
 public final class Replay {
     private Replay() {}
 

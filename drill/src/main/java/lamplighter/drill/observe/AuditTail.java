@@ -85,11 +85,11 @@ public final class AuditTail {
             if (!binding.owned()) {
                 lastMove = Time.now();
                 unowned.add(binding.slot());
-                observer.directory().sawRelease(binding.slot(), binding.generation());
+                observer.owners().sawRelease(binding.slot(), binding.generation());
             } else if (before == null || before != binding.generation()) {
                 lastMove = Time.now();
                 unowned.remove(binding.slot());
-                observer.directory().sawOwner(binding.slot(), binding.box(), binding.generation());
+                observer.owners().sawOwner(binding.slot(), binding.box(), binding.generation());
             }
         }
     }

@@ -17,14 +17,14 @@ import lamplighter.drill.scenario.Attachment.Edge;
 public final class Edges {
     private final List<Edge> all;
     private final Recorder recorder;
-    private final KnownOwners directory;
+    private final KnownOwners owners;
     private final Set<String> down = ConcurrentHashMap.newKeySet();
     private volatile List<Edge> up;
 
-    Edges(List<Edge> all, Recorder recorder, KnownOwners directory) {
+    Edges(List<Edge> all, Recorder recorder, KnownOwners owners) {
         this.all = all;
         this.recorder = recorder;
-        this.directory = directory;
+        this.owners = owners;
         up = all;
     }
 
@@ -65,7 +65,7 @@ public final class Edges {
     Exchange record(long due, Kind kind, Edge edge, String hostname, Answer answer) {
         Exchange exchange = recorder.exchange(now -> new Exchange(due, now, kind, edge.name(), hostname, answer));
         if (answer.ok()) {
-            directory.sawOwner(hostname, answer.box(), answer.generation());
+            owners.sawOwner(hostname, answer.box(), answer.generation());
         }
         return exchange;
     }

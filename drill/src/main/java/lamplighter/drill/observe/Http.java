@@ -100,8 +100,8 @@ public final class Http implements Sender, AutoCloseable {
     }
 
     @Override
-    public void send(Request request, long patience, Consumer<Reply> then) {
-        run(() -> start(new Call(request, patience, then)));
+    public void send(Request request, long timeout, Consumer<Reply> then) {
+        run(() -> start(new Call(request, timeout, then)));
     }
 
     /** Sends, and waits for the reply. */
@@ -198,8 +198,8 @@ public final class Http implements Sender, AutoCloseable {
         @Nullable
         Channel channel;
 
-        Call(Request request, long patience, Consumer<Reply> then) {
-            deadline = Time.now() + patience;
+        Call(Request request, long timeout, Consumer<Reply> then) {
+            deadline = Time.now() + timeout;
             this.request = request;
             this.then = then;
         }

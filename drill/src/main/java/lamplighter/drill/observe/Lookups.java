@@ -18,14 +18,14 @@ final class Lookups implements AutoCloseable {
 
     private final Http http = new Http("lookups", 5 * Time.SECOND, 1_000);
     private final Edges edges;
-    private final KnownOwners directory;
+    private final KnownOwners owners;
     private final Recorder recorder;
     private final String adminToken;
 
-    Lookups(Edges edges, KnownOwners directory, Recorder recorder, String adminToken) {
+    Lookups(Edges edges, KnownOwners owners, Recorder recorder, String adminToken) {
         this.adminToken = adminToken;
         this.edges = edges;
-        this.directory = directory;
+        this.owners = owners;
         this.recorder = recorder;
     }
 
@@ -37,7 +37,7 @@ final class Lookups implements AutoCloseable {
                 recorder.note(new Note.Slots(slots));
             }
         }
-        return hostnames.stream().filter(hostname -> !directory.knows(hostname)).toList();
+        return hostnames.stream().filter(hostname -> !owners.knows(hostname)).toList();
     }
 
     /** Returns the slots that were news. */
@@ -53,10 +53,10 @@ final class Lookups implements AutoCloseable {
                         JsonNode binding = Json.treeOrMissing(reply.body());
                         if (reply.ok() && binding.has("slot")) {
                             int slot = binding.path("slot").asInt();
-                            if (directory.add(hostname, slot)) {
+                            if (owners.add(hostname, slot)) {
                                 slots.put(hostname, slot);
                             }
-                            directory.sawOwner(
+                            owners.sawOwner(
                                     slot,
                                     binding.path("box").asText(),
                                     binding.path("generation").asLong());

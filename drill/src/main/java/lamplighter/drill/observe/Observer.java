@@ -33,7 +33,7 @@ public final class Observer implements AutoCloseable {
     private static final long LONGEST_EDGE_START = 120 * Time.SECOND;
 
     private final Recorder recorder;
-    private final KnownOwners directory = new KnownOwners();
+    private final KnownOwners owners = new KnownOwners();
     private final Popularity popularity;
     private final Edges edges;
     private final Traffic traffic;
@@ -53,13 +53,13 @@ public final class Observer implements AutoCloseable {
             String adminToken) {
         this.recorder = recorder;
         popularity = new Popularity(hostnames, shape.zipf(), seed);
-        edges = new Edges(allEdges, recorder, directory);
+        edges = new Edges(allEdges, recorder, owners);
         traffic = new Traffic(shape, popularity, edges, seed);
         this.shape = shape;
         longRequests = new LongRequests(popularity, edges, seed);
-        prober = new Prober(edges, directory);
+        prober = new Prober(edges, owners);
         views = new BoxViews(recorder, adminToken);
-        lookups = new Lookups(edges, directory, recorder, adminToken);
+        lookups = new Lookups(edges, owners, recorder, adminToken);
         meter = new NodeMeter(recorder, adminToken);
     }
 
@@ -67,8 +67,8 @@ public final class Observer implements AutoCloseable {
         return Traffic.surveyRps(shape);
     }
 
-    public KnownOwners directory() {
-        return directory;
+    public KnownOwners owners() {
+        return owners;
     }
 
     public Edges edges() {
@@ -139,7 +139,7 @@ public final class Observer implements AutoCloseable {
 
     /** Has each edge connect to each box, and eases the traffic in, so that the figures are not those of cold JVMs. */
     public void warmUp() throws InterruptedException {
-        edges.up().forEach(edge -> readEach(edge, directory.oneHostnamePerBox()));
+        edges.up().forEach(edge -> readEach(edge, owners.oneHostnamePerBox()));
         traffic.warmUp();
     }
 
@@ -175,7 +175,7 @@ public final class Observer implements AutoCloseable {
         var room = new Semaphore(READS_AT_ONCE);
         long deadline = Time.now() + Traffic.TIMEOUT;
         for (String hostname : hostnames) {
-            if (directory.knows(hostname) && Time.now() < deadline) {
+            if (owners.knows(hostname) && Time.now() < deadline) {
                 room.acquireUninterruptibly();
                 prober.once(edge, hostname, _ -> room.release());
             }
@@ -196,7 +196,7 @@ public final class Observer implements AutoCloseable {
     /** Probes one hostname of every box, to see when all are served again. */
     public void bucketReturned() {
         views.hurry();
-        prober.expectThroughOneEdge(directory.oneHostnamePerBox());
+        prober.expectThroughOneEdge(owners.oneHostnamePerBox());
     }
 
     /** Probes some of the hostnames that are about to be added, to see when they are first served. */
@@ -213,7 +213,7 @@ public final class Observer implements AutoCloseable {
     /** Chooses hostnames to remove, and stops asking for them. */
     public List<String> dropHostnames(int count) {
         List<String> dropped = popularity.removeAny(count);
-        dropped.forEach(directory::remove);
+        dropped.forEach(owners::remove);
         prober.forget(dropped);
         return dropped;
     }
@@ -221,7 +221,7 @@ public final class Observer implements AutoCloseable {
     /** The relative amount of traffic that each box gets. */
     public Map<String, Double> heatByBox() {
         return popularity.weightBy(hostname -> {
-            Owner owner = directory.ownerOf(hostname);
+            Owner owner = owners.ownerOf(hostname);
             return owner == null ? "" : owner.box();
         });
     }

@@ -35,10 +35,10 @@ public final class Prober implements AutoCloseable {
     private final AtomicLong longestLag = new AtomicLong();
     private long lastTick = Time.NEVER;
     private final Edges edges;
-    private final KnownOwners directory;
+    private final KnownOwners owners;
     private final Map<Pace, Queue<Turn>> turns = new EnumMap<>(Pace.class);
     private final Map<String, List<Pair>> pairsByHostname = new ConcurrentHashMap<>();
-    private final Map<String, List<Watch>> watchesByBox = new HashMap<>();
+    private final Map<String, List<ProbeGroup>> groupsByBox = new HashMap<>();
 
     /**
      * A kind of open probe, with its own limit. At each pace, a pair has one probe that waits as long as
@@ -84,14 +84,14 @@ public final class Prober implements AutoCloseable {
     }
 
     /** The probing of one box's hostnames after one fault. */
-    public final class Watch {
+    public final class ProbeGroup {
         private final int oneIn;
         private final long since = Time.now();
         private final List<Pair> pairs = new ArrayList<>();
         private long liftedAt = Time.NEVER;
         private Pace pace = Pace.WAITING;
 
-        private Watch(int oneIn) {
+        private ProbeGroup(int oneIn) {
             this.oneIn = oneIn;
         }
 
@@ -115,7 +115,7 @@ public final class Prober implements AutoCloseable {
     private record Turn(Pair pair, long due) {}
 
     private final class Pair {
-        final Watch watch;
+        final ProbeGroup group;
         final String hostname;
         final Edge edge;
         final long generation;
@@ -125,12 +125,12 @@ public final class Prober implements AutoCloseable {
         long lastSent;
         boolean done;
 
-        Pair(Watch watch, String hostname, Edge edge, long generation) {
-            this.watch = watch;
+        Pair(ProbeGroup group, String hostname, Edge edge, long generation) {
+            this.group = group;
             this.hostname = hostname;
             this.edge = edge;
             this.generation = generation;
-            pace = watch.pace;
+            pace = group.pace;
         }
 
         void schedule(long moment) {
@@ -172,9 +172,9 @@ public final class Prober implements AutoCloseable {
         }
 
         void answered(Exchange probe) {
-            if (probe.ok() && (probe.answer().generation() > generation || probe.done() >= watch.liftedAt)) {
+            if (probe.ok() && (probe.answer().generation() > generation || probe.done() >= group.liftedAt)) {
                 finish();
-                watch.hurry();
+                group.hurry();
             }
         }
 
@@ -187,26 +187,26 @@ public final class Prober implements AutoCloseable {
         }
     }
 
-    Prober(Edges edges, KnownOwners directory) {
+    Prober(Edges edges, KnownOwners owners) {
         this.edges = edges;
-        this.directory = directory;
-        directory.onMove(move -> http.run(() -> moved(move.hostnames(), move.to())));
+        this.owners = owners;
+        owners.onMove(move -> http.run(() -> moved(move.hostnames(), move.to())));
         http.every(TICK, this::tick);
     }
 
-    /** Probes the box's hostnames until each is served at a higher generation, or the watch is lifted. */
-    public Watch watch(String box, int oneIn) {
-        var watch = new Watch(oneIn);
+    /** Probes the box's hostnames until each is served at a higher generation, or the group is lifted. */
+    public ProbeGroup probeBox(String box, int oneIn) {
+        var group = new ProbeGroup(oneIn);
         var generations = new HashMap<String, Long>();
-        for (String hostname : directory.hostnamesOf(box)) {
-            Owner owner = directory.ownerOf(hostname);
+        for (String hostname : owners.hostnamesOf(box)) {
+            Owner owner = owners.ownerOf(hostname);
             generations.put(hostname, owner != null && owner.box().equals(box) ? owner.generation() : 0);
         }
         http.run(() -> {
-            watchesByBox.computeIfAbsent(box, _ -> new ArrayList<>()).add(watch);
-            generations.forEach((hostname, generation) -> add(watch, hostname, generation));
+            groupsByBox.computeIfAbsent(box, _ -> new ArrayList<>()).add(group);
+            generations.forEach((hostname, generation) -> add(group, hostname, generation));
         });
-        return watch;
+        return group;
     }
 
     /** Probes a sample of these hostnames until each has answered once through each edge. */
@@ -220,35 +220,35 @@ public final class Prober implements AutoCloseable {
     }
 
     private void expect(List<String> hostnames, int oneIn, Pace pace) {
-        var watch = new Watch(oneIn);
-        watch.pace = pace;
+        var group = new ProbeGroup(oneIn);
+        group.pace = pace;
         // A hostname that is still being probed through every edge needs no more.
         http.run(() -> hostnames.stream()
                 .filter(hostname -> pairsOf(hostname).size() < edges.all().size())
-                .forEach(hostname -> add(watch, hostname, 0)));
+                .forEach(hostname -> add(group, hostname, 0)));
     }
 
     /** Probes these hostnames until each has answered once. They are dealt out among the edges that are up. */
     void expectThroughOneEdge(List<String> hostnames) {
-        var watch = new Watch(1);
-        watch.pace = Pace.EXPECTED;
+        var group = new ProbeGroup(1);
+        group.pace = Pace.EXPECTED;
         List<Edge> up = edges.up();
         http.run(() -> {
             for (int i = 0; i < hostnames.size() && !up.isEmpty(); i++) {
-                add(new Pair(watch, hostnames.get(i), up.get(i % up.size()), 0));
+                add(new Pair(group, hostnames.get(i), up.get(i % up.size()), 0));
             }
         });
     }
 
     void sealed(String box) {
-        http.run(() -> watchesByBox.getOrDefault(box, List.of()).forEach(Watch::hurry));
+        http.run(() -> groupsByBox.getOrDefault(box, List.of()).forEach(ProbeGroup::hurry));
     }
 
     void forget(List<String> hostnames) {
         http.run(() -> hostnames.forEach(hostname -> pairsOf(hostname).forEach(Pair::finish)));
     }
 
-    /** Sends one probe outside any watch. */
+    /** Sends one probe outside any group. */
     void once(Edge edge, String hostname, Consumer<Exchange> then) {
         edges.ask(http, Traffic.TIMEOUT, Time.now(), Kind.PROBE, edge, hostname, then);
     }
@@ -271,14 +271,14 @@ public final class Prober implements AutoCloseable {
         return pairsByHostname.size();
     }
 
-    private void add(Watch watch, String hostname, long generation) {
-        if (ProbeSample.includes(hostname, watch.oneIn)) {
-            edges.all().forEach(edge -> add(new Pair(watch, hostname, edge, generation)));
+    private void add(ProbeGroup group, String hostname, long generation) {
+        if (ProbeSample.includes(hostname, group.oneIn)) {
+            edges.all().forEach(edge -> add(new Pair(group, hostname, edge, generation)));
         }
     }
 
     private void add(Pair pair) {
-        pair.watch.pairs.add(pair);
+        pair.group.pairs.add(pair);
         pairsByHostname.computeIfAbsent(pair.hostname, _ -> new ArrayList<>()).add(pair);
         pair.schedule(Time.now() + pair.phase());
     }
@@ -289,9 +289,9 @@ public final class Prober implements AutoCloseable {
                     .filter(pair -> owner.generation() > pair.generation)
                     .forEach(pair -> pair.hurry(Pace.CLAIMED));
             // A claim that was on its way when its box was hit adds to what the box held.
-            watchesByBox.getOrDefault(owner.box(), List.of()).stream()
-                    .filter(watch -> watch.liftedAt == Time.NEVER)
-                    .forEach(watch -> add(watch, hostname, owner.generation()));
+            groupsByBox.getOrDefault(owner.box(), List.of()).stream()
+                    .filter(group -> group.liftedAt == Time.NEVER)
+                    .forEach(group -> add(group, hostname, owner.generation()));
         }
     }
 
@@ -303,9 +303,9 @@ public final class Prober implements AutoCloseable {
         for (Pace pace : Pace.values()) {
             sent += serve(pace, pace.perTick - sent, now);
         }
-        watchesByBox.values().removeIf(watches -> {
-            watches.removeIf(watch -> isOver(watch, now));
-            return watches.isEmpty();
+        groupsByBox.values().removeIf(groups -> {
+            groups.removeIf(group -> isOver(group, now));
+            return groups.isEmpty();
         });
     }
 
@@ -336,12 +336,12 @@ public final class Prober implements AutoCloseable {
         return taken.getOrDefault(seat, 0) < seat.count;
     }
 
-    /** A watch stays for a moment even with nothing to probe, since a late claim may still add to it. */
-    private static boolean isOver(Watch watch, long now) {
-        while (!watch.pairs.isEmpty() && watch.pairs.getLast().done) {
-            watch.pairs.removeLast();
+    /** A group stays for a moment even with nothing to probe, since a late claim may still add to it. */
+    private static boolean isOver(ProbeGroup group, long now) {
+        while (!group.pairs.isEmpty() && group.pairs.getLast().done) {
+            group.pairs.removeLast();
         }
-        return watch.pairs.isEmpty() && now > watch.since + LATE_CLAIM;
+        return group.pairs.isEmpty() && now > group.since + LATE_CLAIM;
     }
 
     private List<Pair> pairsOf(String hostname) {

@@ -23,7 +23,7 @@ import lamplighter.drill.record.Time;
 
 /**
  * A process that sends requests for the drill, and so holds their connections under its own limit on open files. Orders
- * go to its standard input and receipts come from its standard output, a line each. It ends when its input does.
+ * go to its standard input and results come from its standard output, a line each. It ends when its input does.
  */
 final class SenderProcess implements Sender, AutoCloseable {
     private static final List<String> JVM_FLAGS = List.of(
@@ -61,12 +61,12 @@ final class SenderProcess implements Sender, AutoCloseable {
             throw new UncheckedIOException("cannot start a process to send traffic: " + e.getMessage(), e);
         }
         orders = process.outputWriter(UTF_8);
-        Thread.ofPlatform().name("courier").daemon().start(() -> receive(lags));
+        Thread.ofPlatform().name("sender").daemon().start(() -> receive(lags));
     }
 
     public static void main(String[] arguments) throws IOException {
         var orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-        try (var http = new Http("courier", Time.NEVER, Integer.MAX_VALUE)) {
+        try (var http = new Http("sender", Time.NEVER, Integer.MAX_VALUE)) {
             for (String line = orders.readLine(); line != null; line = orders.readLine()) {
                 Order order = Json.MAPPER.readValue(line, Order.class);
                 http.run(() -> {

@@ -16,12 +16,12 @@ import lamplighter.drill.record.Time;
  * process sends while it has room, and {@link SenderProcess}s take the rest. When all are full, a request is dropped.
  */
 final class Senders implements Sender, AutoCloseable {
-    private static final int MOST_COURIERS = 16;
+    private static final int MOST_PROCESSES = 16;
 
     /** The drill's other descriptors go to probes, relays and the boxes' admin ports. */
     private static final int MOST_OWN_REQUESTS = 5_000;
 
-    private static final int MOST_REQUESTS_PER_COURIER = 16_000;
+    private static final int MOST_REQUESTS_PER_PROCESS = 16_000;
 
     private final Http http = new Http("traffic", Time.NEVER, Integer.MAX_VALUE);
     private final List<SenderProcess> senderProcesses = new ArrayList<>();
@@ -35,9 +35,9 @@ final class Senders implements Sender, AutoCloseable {
     /** Makes room for so many open requests, if each process may open {@code descriptors} files. */
     Senders(long requests, long descriptors) {
         int own = (int) Math.min(MOST_OWN_REQUESTS, descriptors / 4);
-        int each = (int) Math.min(MOST_REQUESTS_PER_COURIER, descriptors * 4 / 5);
+        int each = (int) Math.min(MOST_REQUESTS_PER_PROCESS, descriptors * 4 / 5);
         shares.add(new Share(this::sendOwn, own, new AtomicInteger()));
-        for (long left = requests - own; left > 0 && senderProcesses.size() < MOST_COURIERS; left -= each) {
+        for (long left = requests - own; left > 0 && senderProcesses.size() < MOST_PROCESSES; left -= each) {
             senderProcesses.add(new SenderProcess(this::late));
             shares.add(new Share(senderProcesses.getLast(), each, new AtomicInteger()));
         }

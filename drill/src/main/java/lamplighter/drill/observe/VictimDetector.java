@@ -41,15 +41,15 @@ public final class VictimDetector implements AutoCloseable {
 
     /** Asks, round after round, until interrupted. */
     public void patrol() throws InterruptedException {
-        observer.directory().onMove(this::moved);
+        observer.owners().onMove(this::moved);
         for (int round = 0; ; round++) {
-            List<String> hostnames = observer.directory().oneHostnamePerBox();
+            List<String> hostnames = observer.owners().oneHostnamePerBox();
             long began = Time.now();
             long gap = Math.max(ROUND / Math.max(1, hostnames.size()), Time.SECOND / MOST_PER_SECOND);
             var boxes = new HashSet<String>();
             for (int i = 0; i < hostnames.size(); i++) {
                 Time.sleepUntil(began + i * gap);
-                Owner owner = observer.directory().ownerOf(hostnames.get(i));
+                Owner owner = observer.owners().ownerOf(hostnames.get(i));
                 if (owner != null) {
                     boxes.add(owner.box());
                     ask(owner.box(), hostnames.get(i), round + i);
@@ -109,13 +109,13 @@ public final class VictimDetector implements AutoCloseable {
     }
 
     private void probeAllOf(String box) {
-        observer.prober().expect(observer.directory().hostnamesOf(box), probeOneIn);
+        observer.prober().expect(observer.owners().hostnamesOf(box), probeOneIn);
     }
 
     /** Looks every slot up again and again until interrupted, since a sleeping app moves without an answer showing it. */
     public void followMoves() throws InterruptedException {
         while (true) {
-            List<String> hostnames = observer.directory().oneHostnamePerSlot();
+            List<String> hostnames = observer.owners().oneHostnamePerSlot();
             for (int from = 0; from < hostnames.size(); from += LOOKUPS_PER_SECOND) {
                 long began = Time.now();
                 observer.lookups()

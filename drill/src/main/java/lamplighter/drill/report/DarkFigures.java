@@ -20,16 +20,16 @@ import org.jspecify.annotations.Nullable;
 /** Dark times: pooled, by action and by event, and for a death, step by step. */
 final class DarkFigures implements Figures {
     private final Run run;
-    private final DarkTimes darkness;
+    private final DarkTimes darkTimes;
 
-    DarkFigures(Run run, DarkTimes darkness) {
+    DarkFigures(Run run, DarkTimes darkTimes) {
         this.run = run;
-        this.darkness = darkness;
+        this.darkTimes = darkTimes;
     }
 
     @Override
     public void writeTo(ObjectNode report) {
-        List<DarkTimes.Victim> victims = darkness.victims();
+        List<DarkTimes.Victim> victims = darkTimes.victims();
         List<DarkTimes.Victim> stopped = victims.stream()
                 .filter(victim -> victim.fault.action().stopsAtOnce())
                 .toList();

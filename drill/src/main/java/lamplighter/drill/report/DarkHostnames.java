@@ -18,13 +18,13 @@ import lamplighter.drill.record.Time;
  */
 final class DarkHostnames implements Figures {
     private final Run run;
-    private final DarkTimes darkness;
+    private final DarkTimes darkTimes;
     private final List<Exchange> badSurveys = new ArrayList<>();
     private final double[] withWaiting;
 
-    DarkHostnames(Run run, DarkTimes darkness) {
+    DarkHostnames(Run run, DarkTimes darkTimes) {
         this.run = run;
-        this.darkness = darkness;
+        this.darkTimes = darkTimes;
         withWaiting = new double[(int) Math.ceilDiv(run.length(), Time.SECOND)];
     }
 
@@ -42,7 +42,7 @@ final class DarkHostnames implements Figures {
     @Override
     public void finish() {
         var countedUntil = new HashMap<String, Long>();
-        for (DarkTimes.Victim victim : darkness.victims()) {
+        for (DarkTimes.Victim victim : darkTimes.victims()) {
             double weight =
                     (double) victim.fault.probeOneIn() / run.setup().edges().size();
             for (DarkTimes.Pair pair : victim.pairs) {
@@ -68,7 +68,7 @@ final class DarkHostnames implements Figures {
     /** Also true for a hostname that was left out of the sample: those in the sample stand for it. */
     private boolean isCountedByProbes(Exchange survey) {
         Integer slot = run.slotOf(survey.hostname());
-        return slot != null && darkness.wasDark(slot, survey.hostname(), survey.sent());
+        return slot != null && darkTimes.wasDark(slot, survey.hostname(), survey.sent());
     }
 
     private void count(long from, long to, double hostnames) {

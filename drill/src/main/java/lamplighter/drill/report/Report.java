@@ -26,11 +26,11 @@ public record Report(ObjectNode json, String timeline) {
         Run run = Run.read(dir, outside);
         var history = new OwnershipHistory();
         var checkers = new Checkers(run, history);
-        var darkness = new DarkTimes(run, history);
-        var darkHostnames = new DarkHostnames(run, darkness);
+        var darkTimes = new DarkTimes(run, history);
+        var darkHostnames = new DarkHostnames(run, darkTimes);
         var bucket = new BucketFigures(run);
         List<Figures> figures = List.of(
-                new DarkFigures(run, darkness),
+                new DarkFigures(run, darkTimes),
                 darkHostnames,
                 new RequestFigures(run, history),
                 new FailureFigures(run, history),
@@ -41,7 +41,7 @@ public record Report(ObjectNode json, String timeline) {
                 new UsageFigures(),
                 new GrowthFigures(run));
         var readers = new ArrayList<Reader>(checkers.all());
-        readers.add(darkness);
+        readers.add(darkTimes);
         readers.addAll(figures);
         Replay.of(dir, auditLog, run, history, readers);
 

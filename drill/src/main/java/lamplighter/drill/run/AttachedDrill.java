@@ -33,7 +33,7 @@ public record AttachedDrill(
                             fleet.store(),
                             Objects.requireNonNullElse(System.getenv("AWS_SECRET_ACCESS_KEY"), ""),
                             recorder);
-                    var sentinels = new VictimDetector(observer, fleet.probeOneIn());
+                    var victimDetector = new VictimDetector(observer, fleet.probeOneIn());
                     var tasks = new Tasks(progress::trouble)) {
                 StoreClock clock = StoreClock.measure(fleet.store())
                         .orElseThrow(() -> new DrillFailure("cannot read the clock of the store at " + fleet.store()));
@@ -52,7 +52,7 @@ public record AttachedDrill(
                             .formatted(unbound.size(), unbound.getFirst()));
                 }
                 if (auditLog == null) {
-                    tasks.start(sentinels::followMoves);
+                    tasks.start(victimDetector::followMoves);
                 }
                 observer.warmUp();
                 long start = Time.now() + Observer.LEAD_IN;
@@ -65,7 +65,7 @@ public record AttachedDrill(
                     tasks.every(Time.SECOND, storeMeter::read);
                     tasks.every(Time.SECOND, observer::meterMachine);
                     tasks.every(Observer.USAGE_PERIOD, observer::meterNodes);
-                    sentinels.patrol();
+                    victimDetector.patrol();
                 });
                 observer.run(start, start + Time.of(fleet.durationS()));
             }

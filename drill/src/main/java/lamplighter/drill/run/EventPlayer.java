@@ -17,27 +17,27 @@ import lamplighter.drill.scenario.Scenario.Target;
 final class EventPlayer {
     private static final int MOST_NAMES_PER_COMMAND = 5_000;
 
-    private final DrillContext stage;
+    private final DrillContext context;
     private final VictimPicker picker;
     private final Faults faults;
     private final List<CompletableFuture<List<String>>> targets = new ArrayList<>();
     private final AtomicInteger hostnamesNamed;
 
-    EventPlayer(DrillContext stage) {
-        this.stage = stage;
-        picker = new VictimPicker(stage);
-        faults = new Faults(stage);
-        hostnamesNamed = new AtomicInteger(stage.scenario().hostnames());
-        stage.scenario().events().forEach(_ -> targets.add(new CompletableFuture<>()));
+    EventPlayer(DrillContext context) {
+        this.context = context;
+        picker = new VictimPicker(context);
+        faults = new Faults(context);
+        hostnamesNamed = new AtomicInteger(context.scenario().hostnames());
+        context.scenario().events().forEach(_ -> targets.add(new CompletableFuture<>()));
     }
 
     void play(long start) {
-        var seeds = new Random(stage.scenario().seed());
+        var seeds = new Random(context.scenario().seed());
         for (int i = 0; i < targets.size(); i++) {
             int index = i;
-            Event event = stage.scenario().events().get(i);
+            Event event = context.scenario().events().get(i);
             var random = new Random(seeds.nextLong());
-            stage.tasks().start(() -> {
+            context.tasks().start(() -> {
                 Time.sleepUntil(start + Time.of(event.atS()));
                 play(index, event, random);
             });
@@ -50,7 +50,7 @@ final class EventPlayer {
             strike(index, event, target, random);
             return;
         }
-        stage.progress().say(event.action() + (event.count() > 0 ? " " + event.count() : ""));
+        context.progress().say(event.action() + (event.count() > 0 ? " " + event.count() : ""));
         switch (event.action()) {
             case JOIN -> spread(event, event.count(), random, _ -> faults.join(index, event));
             case ADD_HOSTNAMES, REMOVE_HOSTNAMES -> changeCatalog(event);
@@ -64,9 +64,9 @@ final class EventPlayer {
         List<Victim> victims = picker.pick(event.action(), target, last, random);
         List<String> names =
                 victims.stream().flatMap(victim -> victim.names().stream()).toList();
-        names.forEach(stage.observer().directory()::forgetHeirs);
+        names.forEach(context.observer().owners()::forgetHeirs);
         targets.get(index).complete(names);
-        stage.progress().say(event.action() + " " + summary(names, target));
+        context.progress().say(event.action() + " " + summary(names, target));
         if (event.spreadS() > 0) {
             spread(event, victims.size(), random, i -> faults.strike(index, event, List.of(victims.get(i))));
         } else if (!victims.isEmpty()) {
@@ -91,7 +91,7 @@ final class EventPlayer {
         for (int i = 0; i < parts; i++) {
             int number = i;
             Time.sleepUntil(began + Time.of(event.spreadS() * (i + random.nextDouble()) / parts));
-            stage.tasks().start(() -> part.run(number));
+            context.tasks().start(() -> part.run(number));
         }
     }
 
@@ -114,20 +114,20 @@ final class EventPlayer {
 
     private void add(List<String> hostnames) throws IOException, InterruptedException {
         long began = Time.now();
-        stage.observer().adding(hostnames);
-        stage.fleet().importHostnames(hostnames);
-        stage.recorder().note(new Note.Catalog(began, Time.now(), hostnames, List.of()));
-        stage.tasks().start(() -> stage.observer().added(hostnames));
+        context.observer().adding(hostnames);
+        context.fleet().importHostnames(hostnames);
+        context.recorder().note(new Note.Catalog(began, Time.now(), hostnames, List.of()));
+        context.tasks().start(() -> context.observer().added(hostnames));
     }
 
     private void remove(int count) throws InterruptedException {
         for (int left = count; left > 0; left -= MOST_NAMES_PER_COMMAND) {
             long began = Time.now();
-            List<String> hostnames = stage.observer().dropHostnames(Math.min(left, MOST_NAMES_PER_COMMAND));
-            stage.recorder().note(new Note.Catalog(began, began, List.of(), hostnames));
+            List<String> hostnames = context.observer().dropHostnames(Math.min(left, MOST_NAMES_PER_COMMAND));
+            context.recorder().note(new Note.Catalog(began, began, List.of(), hostnames));
             var command = new ArrayList<>(List.of("hosts", "remove"));
             if (command.addAll(hostnames)) {
-                stage.fleet().operate(command);
+                context.fleet().operate(command);
             }
         }
     }

@@ -10,7 +10,7 @@ import lamplighter.drill.fleet.Machine;
 import lamplighter.drill.fleet.Node;
 import lamplighter.drill.fleet.ProcessTree;
 import lamplighter.drill.fleet.StoreControl.Impairment;
-import lamplighter.drill.observe.Prober.Watch;
+import lamplighter.drill.observe.Prober.ProbeGroup;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.ProbeSample;
 import lamplighter.drill.record.Time;
@@ -27,14 +27,14 @@ final class Faults {
     /** Probes are load too. More than this would use up what room the edges have left. */
     private static final int PAIRS_PER_BOX_AT_PEAK = 30;
 
-    private final DrillContext stage;
+    private final DrillContext context;
     private final AtomicInteger ids = new AtomicInteger();
 
     /** A recorded fault on one or more nodes. */
-    private record Hit(long at, List<Integer> ids, List<Watch> watches) {}
+    private record Hit(long at, List<Integer> ids, List<ProbeGroup> groups) {}
 
-    Faults(DrillContext stage) {
-        this.stage = stage;
+    Faults(DrillContext context) {
+        this.context = context;
     }
 
     /** Hits all the victims at one moment. Returns once nothing is left for this thread to undo. */
@@ -55,14 +55,14 @@ final class Faults {
     }
 
     void join(int index, Event event) throws InterruptedException {
-        Machine machine = stage.fleet().addBoxes(Objects.requireNonNull(event.pool()), 1);
+        Machine machine = context.fleet().addBoxes(Objects.requireNonNull(event.pool()), 1);
         Hit hit = record(index, event, List.of(new Victim(machine, machine.nodes())), Time.now(), 0);
-        stage.start(machine);
+        context.start(machine);
         lift(hit, Time.now());
     }
 
     private Victim store() {
-        return new Victim(stage.fleet().store(), stage.fleet().store().nodes());
+        return new Victim(context.fleet().store(), context.fleet().store().nodes());
     }
 
     /** The time is taken before each signal, and nothing else is done until the last is sent. */
@@ -71,7 +71,7 @@ final class Faults {
         ProcessTree tree = ProcessTree.scan();
         var times = new ArrayList<Long>();
         for (Victim victim : victims) {
-            stage.setUp(victim.machine(), false);
+            context.setUp(victim.machine(), false);
             times.add(Time.now());
             signal.accept(victim.machine(), tree);
         }
@@ -87,7 +87,7 @@ final class Faults {
             Victim victim = victims.get(i);
             Hit hit = hits.get(i);
             boolean asked = i < MOST_ASKED;
-            stage.tasks().start(() -> bringBack(event, victim.machine(), hit, asked));
+            context.tasks().start(() -> bringBack(event, victim.machine(), hit, asked));
         }
     }
 
@@ -97,15 +97,15 @@ final class Faults {
             Time.sleepUntil(end(event, hit));
             long thawed = Time.now();
             machine.thaw();
-            stage.setUp(machine, true);
+            context.setUp(machine, true);
             if (asked) {
-                stage.observer().views().askServing(machine.name());
+                context.observer().views().askServing(machine.name());
             }
             lift(hit, thawed);
         } else {
             int exitCode = machine.awaitExit();
             if (event.action() == Action.DRAIN && exitCode != 0) {
-                stage.progress().trouble(machine.name() + " exited " + exitCode + " after SIGTERM");
+                context.progress().trouble(machine.name() + " exited " + exitCode + " after SIGTERM");
             }
             if (event.forS() != null) {
                 restart(event, machine, hit);
@@ -120,13 +120,13 @@ final class Faults {
             machine.wipeDisk();
         }
         long launched = Time.now();
-        stage.start(machine);
+        context.start(machine);
         lift(hit, Time.now());
         if (machine.role() == Role.STORE) {
-            stage.observer().bucketReturned();
+            context.observer().bucketReturned();
         } else if (machine.role() == Role.EDGE) {
-            stage.observer()
-                    .awaitServing(machine.name(), stage.observer().directory().oneHostnamePerBox(), launched);
+            context.observer()
+                    .awaitServing(machine.name(), context.observer().owners().oneHostnamePerBox(), launched);
         }
     }
 
@@ -134,19 +134,19 @@ final class Faults {
             throws InterruptedException {
         int oneIn = probeOneIn(event, victims);
         long at = Time.now();
-        stage.fleet().control().impose(impairment);
+        context.fleet().control().impose(impairment);
         Hit hit = record(index, event, victims, at, oneIn);
         Time.sleepUntil(end(event, hit));
         if (event.action() == Action.CUT_BUCKET && oneIn > 0) {
             victims.stream()
                     .limit(MOST_ASKED)
                     .forEach(victim ->
-                            stage.observer().views().askServing(victim.names().getFirst()));
+                            context.observer().views().askServing(victim.names().getFirst()));
         }
-        stage.fleet().control().lift(impairment);
+        context.fleet().control().lift(impairment);
         lift(hit, Time.now());
         if (isOutage(event, victims)) {
-            stage.observer().bucketReturned();
+            context.observer().bucketReturned();
         }
     }
 
@@ -166,7 +166,7 @@ final class Faults {
         return event.action() == Action.CUT_BUCKET
                 && victims.getFirst().machine().role() == Role.BOX
                 && VictimPicker.boxes(victims)
-                        >= stage.fleet().machines(Role.BOX).stream()
+                        >= context.fleet().machines(Role.BOX).stream()
                                 .filter(Machine::isRunning)
                                 .mapToInt(machine -> machine.nodes().size())
                                 .sum();
@@ -177,9 +177,9 @@ final class Faults {
             return 0;
         }
         long hostnames = (long) VictimPicker.boxes(victims)
-                * stage.scenario().hostnames()
-                / stage.scenario().boxes();
-        Scenario scenario = stage.scenario();
+                * context.scenario().hostnames()
+                / context.scenario().boxes();
+        Scenario scenario = context.scenario();
         int pairsPerBox = scenario.hostnames() / scenario.boxes() * scenario.edges();
         return Math.max(
                 ProbeSample.oneIn(hostnames, scenario.edges()),
@@ -193,20 +193,20 @@ final class Faults {
             for (String node : victim.names()) {
                 int id = ids.getAndIncrement();
                 hit.ids().add(id);
-                stage.recorder().note(new Note.Fault(id, index, at, event.action(), role, node, oneIn));
+                context.recorder().note(new Note.Fault(id, index, at, event.action(), role, node, oneIn));
                 if (oneIn > 0) {
-                    hit.watches().add(stage.observer().prober().watch(node, oneIn));
+                    hit.groups().add(context.observer().prober().probeBox(node, oneIn));
                 }
             }
         }
-        stage.observer().faultHappened();
+        context.observer().faultHappened();
         return hit;
     }
 
     private void lift(Hit hit, long at) {
-        hit.ids().forEach(id -> stage.recorder().note(new Note.Lifted(id, at)));
-        hit.watches().forEach(Watch::lift);
-        stage.observer().faultHappened();
+        hit.ids().forEach(id -> context.recorder().note(new Note.Lifted(id, at)));
+        hit.groups().forEach(ProbeGroup::lift);
+        context.observer().faultHappened();
     }
 
     private static long end(Event event, Hit hit) {

@@ -45,62 +45,62 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
                     var storeMeter = fleet.meterStore(recorder);
                     var tasks = new Tasks(progress::trouble)) {
                 recorder.note(setup(scenario, fleet));
-                var stage = new DrillContext(scenario, fleet, observer, recorder, progress, tasks);
-                new BringUp(stage).run(dir.audit(), hostnames);
-                play(stage, storeMeter);
+                var context = new DrillContext(scenario, fleet, observer, recorder, progress, tasks);
+                new BringUp(context).run(dir.audit(), hostnames);
+                play(context, storeMeter);
             }
         }
     }
 
-    private static void play(DrillContext stage, StoreMeter storeMeter) throws InterruptedException {
-        var processMeter = new ProcessMeter(stage.fleet(), stage.recorder());
-        stage.progress().say("every hostname is bound; warming up");
-        if (stage.scenario().apps() != null) {
-            stage.observer().wakeAll();
+    private static void play(DrillContext context, StoreMeter storeMeter) throws InterruptedException {
+        var processMeter = new ProcessMeter(context.fleet(), context.recorder());
+        context.progress().say("every hostname is bound; warming up");
+        if (context.scenario().apps() != null) {
+            context.observer().wakeAll();
         }
-        stage.observer().warmUp();
-        boolean atPeak = stage.scenario().traffic().shareOfPeak() > 0;
-        Supplier<Duration> edgeCpuTime = () -> stage.fleet().cpuTime(Role.EDGE);
+        context.observer().warmUp();
+        boolean atPeak = context.scenario().traffic().shareOfPeak() > 0;
+        Supplier<Duration> edgeCpuTime = () -> context.fleet().cpuTime(Role.EDGE);
         if (atPeak) {
             // A first round lets the edges compile their code while they have cores to spare.
-            stage.observer().measurePeak(edgeCpuTime);
+            context.observer().measurePeak(edgeCpuTime);
         }
-        stage.fleet().confineEdges();
+        context.fleet().confineEdges();
         if (atPeak) {
-            Note.Peak peak = stage.observer().measurePeak(edgeCpuTime);
-            long sustained = stage.observer().sustainedRate(peak);
+            Note.Peak peak = context.observer().measurePeak(edgeCpuTime);
+            long sustained = context.observer().sustainedRate(peak);
             if (sustained == 0) {
                 throw new DrillFailure("the edges keep up with no fixed rate near their peak of " + peak.rps());
             }
-            stage.recorder().note(new Note.Peak(peak.rps(), peak.edgeCores(), sustained));
-            stage.progress().say("the edges keep up with %,d requests a second".formatted(sustained));
-            stage.observer().setRate(stage.scenario().traffic().shareOfPeak() * sustained);
+            context.recorder().note(new Note.Peak(peak.rps(), peak.edgeCores(), sustained));
+            context.progress().say("the edges keep up with %,d requests a second".formatted(sustained));
+            context.observer().setRate(context.scenario().traffic().shareOfPeak() * sustained);
         }
         long start = Time.now() + Observer.LEAD_IN;
-        stage.progress().startsAt(start);
-        new EventPlayer(stage).play(start);
-        var random = new Random(stage.scenario().seed());
-        stage.tasks().start(() -> {
+        context.progress().startsAt(start);
+        new EventPlayer(context).play(start);
+        var random = new Random(context.scenario().seed());
+        context.tasks().start(() -> {
             Time.sleepUntil(start);
-            stage.tasks().every(Time.SECOND, storeMeter::read);
-            stage.tasks().every(Time.SECOND, stage.observer()::meterMachine);
-            stage.tasks().every(Observer.USAGE_PERIOD, processMeter::read);
-            stage.tasks().every(Observer.USAGE_PERIOD, stage.observer()::meterNodes);
-            stage.tasks().every(SERVING_PERIOD, () -> {
-                List<Machine> boxes = stage.fleet().machines(Role.BOX);
-                stage.observer()
+            context.tasks().every(Time.SECOND, storeMeter::read);
+            context.tasks().every(Time.SECOND, context.observer()::meterMachine);
+            context.tasks().every(Observer.USAGE_PERIOD, processMeter::read);
+            context.tasks().every(Observer.USAGE_PERIOD, context.observer()::meterNodes);
+            context.tasks().every(SERVING_PERIOD, () -> {
+                List<Machine> boxes = context.fleet().machines(Role.BOX);
+                context.observer()
                         .views()
                         .askServing(boxes.get(random.nextInt(boxes.size())).name());
             });
             Time.sleep(Progress.PERIOD);
-            stage.tasks()
+            context.tasks()
                     .every(
                             Progress.PERIOD,
-                            () -> stage.progress()
+                            () -> context.progress()
                                     .say("%s, bucket %,d/s"
-                                            .formatted(stage.observer().progress(), storeMeter.rps())));
+                                            .formatted(context.observer().progress(), storeMeter.rps())));
         });
-        stage.observer().run(start, start + Time.of(stage.scenario().durationS()));
+        context.observer().run(start, start + Time.of(context.scenario().durationS()));
         processMeter.read();
     }
 

@@ -19,10 +19,10 @@ import lamplighter.drill.scenario.Scenario.Target;
 final class VictimPicker {
     private static final long LONGEST_WAIT_FOR_HEIRS = 60 * Time.SECOND;
 
-    private final DrillContext stage;
+    private final DrillContext context;
 
-    VictimPicker(DrillContext stage) {
-        this.stage = stage;
+    VictimPicker(DrillContext context) {
+        this.context = context;
     }
 
     /** @param last the previous event's targets; {@code heirs_of_last} waits until they have enough heirs */
@@ -37,7 +37,7 @@ final class VictimPicker {
             var candidates = new ArrayList<>(candidates(action, target, last));
             Collections.shuffle(candidates, random);
             if (target.pick() == Pick.HOTTEST) {
-                Map<String, Double> heat = stage.observer().heatByBox();
+                Map<String, Double> heat = context.observer().heatByBox();
                 candidates.sort(Comparator.comparingDouble(victim -> -victim.names().stream()
                         .mapToDouble(name -> heat.getOrDefault(name, 0.0))
                         .sum()));
@@ -52,11 +52,11 @@ final class VictimPicker {
 
     private List<Victim> candidates(Action action, Target target, List<String> last) {
         Set<String> heirs = last.stream()
-                .flatMap(box -> stage.observer().directory().heirsOf(box).stream())
+                .flatMap(box -> context.observer().owners().heirsOf(box).stream())
                 .collect(Collectors.toSet());
         // A box that started during an outage, and was not part of it, would rightly seal all the others.
         boolean evenIfDown = action == Action.CUT_BUCKET && target.share() == 1;
-        return stage.fleet().machines(target.role()).stream()
+        return context.fleet().machines(target.role()).stream()
                 .filter(machine -> target.covers(machine.pool()))
                 .filter(machine -> action.hitsProcess() ? machine.isFree() : evenIfDown || machine.isRunning())
                 .flatMap(machine -> victimsOn(machine, action))

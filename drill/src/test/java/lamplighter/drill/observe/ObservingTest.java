@@ -58,15 +58,15 @@ class ObservingTest {
     @Test
     void probingGoesOnPastHungProbesAndTheOldOwnerUntilANewGenerationAnswers(@TempDir Path root) throws Exception {
         var dir = new RecordDir(root);
-        var directory = new KnownOwners();
-        directory.add("shop.test", 0);
-        directory.sawOwner(0, "a", 1);
+        var owners = new KnownOwners();
+        owners.add("shop.test", 0);
+        owners.sawOwner(0, "a", 1);
         try (var edge = new StandInEdge();
                 var recorder = new Recorder(dir);
                 var prober = new Prober(
-                        new Edges(List.of(new Edge("edge", edge.address(), edge.address())), recorder, directory),
-                        directory)) {
-            prober.watch("a", 1);
+                        new Edges(List.of(new Edge("edge", edge.address(), edge.address())), recorder, owners),
+                        owners)) {
+            prober.probeBox("a", 1);
             prober.sealed("a");
             edge.arrivals.acquire(3);
             edge.answerFrom("a", 1);
@@ -83,7 +83,7 @@ class ObservingTest {
         var recorded = new ArrayList<Exchange>();
         dir.eachExchange(recorded::add);
         assertThat(recorded).map(probe -> probe.answer().box()).containsSubsequence("a", "b");
-        assertThat(directory.heirsOf("a")).containsExactly("b");
+        assertThat(owners.heirsOf("a")).containsExactly("b");
     }
 
     @Test
@@ -93,12 +93,12 @@ class ObservingTest {
         List<String> hostnames =
                 IntStream.range(0, 2 * seats).mapToObj(i -> "h" + i).toList();
         var dir = new RecordDir(root);
-        var directory = new KnownOwners();
+        var owners = new KnownOwners();
         try (var edge = new StandInEdge();
                 var recorder = new Recorder(dir);
                 var prober = new Prober(
-                        new Edges(List.of(new Edge("edge", edge.address(), edge.address())), recorder, directory),
-                        directory)) {
+                        new Edges(List.of(new Edge("edge", edge.address(), edge.address())), recorder, owners),
+                        owners)) {
             prober.expect(hostnames, 1);
             // The spare probes run out of time and are sent again, so the others have now been held for longer.
             edge.arrivals.acquire(seats + Prober.Seat.SPARE.count);
@@ -125,7 +125,7 @@ class ObservingTest {
 
     @Test
     void couriersHoldWhatTheDrillHasNoDescriptorsForAndTheRestIsReportedAsDropped() throws Exception {
-        // With 20 descriptors, the drill holds 5 requests and each courier 16.
+        // With 20 descriptors, the drill holds 5 requests and each sender process 16.
         try (var edge = new StandInEdge();
                 var senders = new Senders(37, 20)) {
             var replies = new LinkedBlockingQueue<Integer>();
@@ -156,15 +156,15 @@ class ObservingTest {
                         new Scenario.Traffic(0, 1, 0, null, 0, 0, 0, 0),
                         1,
                         "");
-                var sentinels = new VictimDetector(observer, 1)) {
+                var victimDetector = new VictimDetector(observer, 1)) {
             for (int slot = 0; slot < hostnames.size(); slot++) {
-                observer.directory().add(hostnames.get(slot), slot);
-                observer.directory().sawOwner(slot, "a", 1);
+                observer.owners().add(hostnames.get(slot), slot);
+                observer.owners().sawOwner(slot, "a", 1);
             }
             edge.answerFrom("b", 2);
             edge.answerThoseHeld();
             Thread patrol = Thread.ofVirtual().start(new FutureTask<>(() -> {
-                sentinels.patrol();
+                victimDetector.patrol();
                 return null;
             }));
             // A sentinel alone would ask once for each, as they leave the box one by one.
