@@ -25,7 +25,7 @@ final class FaultedRequest {
     private final Operation operation;
     private final byte[] body;
     private final Kind kind;
-    private final PlannedFaults fate;
+    private final PlannedFaults planned;
     private final long replyDueNanos;
 
     FaultedRequest(
@@ -44,8 +44,8 @@ final class FaultedRequest {
         this.operation = operation;
         this.body = body;
         this.kind = kindOf(operation);
-        this.fate = injector.draw(kind, client);
-        this.replyDueNanos = System.nanoTime() + fate.totalNanos();
+        this.planned = injector.draw(kind, client);
+        this.replyDueNanos = System.nanoTime() + planned.totalNanos();
     }
 
     void start() {
@@ -53,8 +53,8 @@ final class FaultedRequest {
         if (!injector.admit()) {
             stats.throttled();
             reply(S3Error.SLOW_DOWN.because("Please reduce your request rate.").response());
-        } else if (fate.takesEffect()) {
-            exchange.later(fate.travelNanos(), this::work);
+        } else if (planned.takesEffect()) {
+            exchange.later(planned.travelNanos(), this::work);
         } else {
             reply(internalError());
         }
@@ -62,7 +62,7 @@ final class FaultedRequest {
 
     private void work() {
         if (!(operation instanceof Operation.PutObject put) || put.condition() instanceof Condition.Always) {
-            exchange.later(fate.workNanos(), this::perform);
+            exchange.later(planned.workNanos(), this::perform);
             return;
         }
         Address contended = put.address();
@@ -72,7 +72,7 @@ final class FaultedRequest {
                     .response());
             return;
         }
-        exchange.later(fate.workNanos(), () -> {
+        exchange.later(planned.workNanos(), () -> {
             injector.leave(contended);
             perform();
         });
@@ -94,7 +94,7 @@ final class FaultedRequest {
                 exchange.fallSilent();
                 return;
             }
-            switch (fate.requestFault()) {
+            switch (planned.requestFault()) {
                 case NONE -> send(response);
                 case ERROR -> send(internalError());
                 case LOST_REPLY -> exchange.hangUp();

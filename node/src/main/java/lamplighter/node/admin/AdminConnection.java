@@ -24,15 +24,15 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     private final Channel channel;
     private final List<Route> routes;
     private final Access access;
-    private final Duration patience;
+    private final Duration timeout;
     /** Set while we wait for a request. */
     private @Nullable Future<?> deadline;
 
-    AdminConnection(Channel channel, List<Route> routes, Access access, Duration patience) {
+    AdminConnection(Channel channel, List<Route> routes, Access access, Duration timeout) {
         this.channel = channel;
         this.routes = routes;
         this.access = access;
-        this.patience = patience;
+        this.timeout = timeout;
     }
 
     @Override
@@ -129,7 +129,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
 
     private void awaitRequest() {
         if (channel.isOpen()) {
-            deadline = channel.eventLoop().schedule(this::close, patience.toMillis(), MILLISECONDS);
+            deadline = channel.eventLoop().schedule(this::close, timeout.toMillis(), MILLISECONDS);
         }
     }
 

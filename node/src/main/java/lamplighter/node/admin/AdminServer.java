@@ -115,13 +115,13 @@ public final class AdminServer implements AutoCloseable {
         channels.add(channel);
         channel.pipeline()
                 .addLast(
-                        new WriteTimeoutHandler(limits.patience().toMillis(), MILLISECONDS),
+                        new WriteTimeoutHandler(limits.timeout().toMillis(), MILLISECONDS),
                         new HttpServerCodec(new HttpDecoderConfig()
                                 .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
                                 .setMaxHeaderSize(Limits.HEADER_BYTES)),
                         new HttpServerKeepAliveHandler(),
                         new HttpObjectAggregator(Limits.BODY_BYTES, true),
-                        new AdminConnection(channel, routes, access, limits.patience()));
+                        new AdminConnection(channel, routes, access, limits.timeout()));
     }
 
     @Override

@@ -6,9 +6,9 @@ import java.time.Duration;
  * What one client of the admin port can cost.
  *
  * @param connections more are closed at once
- * @param patience how long a client may take to send a whole request, or to accept a write
+ * @param timeout how long a client may take to send a whole request, or to accept a write
  */
-record Limits(int connections, Duration patience) {
+record Limits(int connections, Duration timeout) {
     static final Limits DEFAULT = new Limits(256, Duration.ofSeconds(30));
 
     static final int REQUEST_LINE_BYTES = 4096;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Probe {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final int ATTEMPTS = 6;
-    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
     private final Context context;
 
@@ -131,7 +131,7 @@ final class Probe {
                     if (reply instanceof Failure failure
                             && failure.kind() != Failure.Kind.REJECTED
                             && ++attempt < ATTEMPTS
-                            && !context.elapsed(began, PATIENCE)) {
+                            && !context.elapsed(began, TIMEOUT)) {
                         context.after(context.jitter(FIRST_PAUSE.multipliedBy(1L << (attempt - 1))), this);
                     } else {
                         result.complete(reply);

@@ -8,11 +8,11 @@ import java.util.random.RandomGenerator;
  * @param travelNanos half of the client's extra delay, and any stall
  * @param workNanos a random part of the latency
  * @param returnNanos the rest of both
- * @param takesEffect false for half of the requests that meet a mishap
+ * @param takesEffect false for half of the requests that meet a fault
  */
 public record PlannedFaults(
-        long travelNanos, long workNanos, long returnNanos, Mishap requestFault, boolean takesEffect) {
-    public enum Mishap {
+        long travelNanos, long workNanos, long returnNanos, RequestFault requestFault, boolean takesEffect) {
+    public enum RequestFault {
         NONE,
         ERROR,
         LOST_REPLY
@@ -33,15 +33,15 @@ public record PlannedFaults(
         double latencyMs = latencyMs(faults, kind, random.nextGaussian());
         double workMs = latencyMs * random.nextDouble();
         double roll = random.nextDouble();
-        Mishap requestFault = roll < faults.errorShare()
-                ? Mishap.ERROR
-                : roll < faults.errorShare() + faults.lostReplyShare() ? Mishap.LOST_REPLY : Mishap.NONE;
+        RequestFault requestFault = roll < faults.errorShare()
+                ? RequestFault.ERROR
+                : roll < faults.errorShare() + faults.lostReplyShare() ? RequestFault.LOST_REPLY : RequestFault.NONE;
         return new PlannedFaults(
                 nanos(oneWayMs + stallMs),
                 nanos(workMs),
                 nanos(latencyMs - workMs + oneWayMs),
                 requestFault,
-                requestFault == Mishap.NONE || random.nextBoolean());
+                requestFault == RequestFault.NONE || random.nextBoolean());
     }
 
     public long totalNanos() {

@@ -19,7 +19,7 @@ class ProfileTest {
     @CsvSource({"GET, 25, 100", "HEAD, 25, 100", "PUT, 50, 200", "DELETE, 50, 200", "LIST, 70, 200"})
     void latencyMeetsItsPercentiles(Kind kind, double p50, double p99) {
         double[] millis = draw(Faults.REFERENCE, kind, 100_000).stream()
-                .mapToDouble(fate -> fate.totalNanos() / 1e6)
+                .mapToDouble(planned -> planned.totalNanos() / 1e6)
                 .sorted()
                 .toArray();
 
@@ -30,17 +30,17 @@ class ProfileTest {
 
     @Test
     void mishapsComeAtTheirShares() {
-        List<PlannedFaults> fates = draw(Faults.REFERENCE, Kind.PUT, 500_000);
+        List<PlannedFaults> plans = draw(Faults.REFERENCE, Kind.PUT, 500_000);
 
-        assertThat(fates)
-                .filteredOn(fate -> fate.requestFault() == PlannedFaults.Mishap.ERROR)
+        assertThat(plans)
+                .filteredOn(planned -> planned.requestFault() == PlannedFaults.RequestFault.ERROR)
                 .hasSizeBetween(420, 580);
-        assertThat(fates)
-                .filteredOn(fate -> fate.requestFault() == PlannedFaults.Mishap.LOST_REPLY)
+        assertThat(plans)
+                .filteredOn(planned -> planned.requestFault() == PlannedFaults.RequestFault.LOST_REPLY)
                 .hasSizeBetween(420, 580);
-        assertThat(fates).filteredOn(fate -> !fate.takesEffect()).hasSizeBetween(420, 580);
-        assertThat(fates)
-                .filteredOn(fate -> fate.travelNanos() > 0)
+        assertThat(plans).filteredOn(planned -> !planned.takesEffect()).hasSizeBetween(420, 580);
+        assertThat(plans)
+                .filteredOn(planned -> planned.travelNanos() > 0)
                 .hasSizeBetween(25, 75)
                 .allMatch(stall -> stall.travelNanos() >= 2 * SECOND && stall.travelNanos() <= 30 * SECOND);
     }
@@ -48,7 +48,7 @@ class ProfileTest {
     @Test
     void withoutAProfileNothingHappens() {
         assertThat(draw(Faults.NONE, Kind.LIST, 10_000))
-                .containsOnly(new PlannedFaults(0, 0, 0, PlannedFaults.Mishap.NONE, true));
+                .containsOnly(new PlannedFaults(0, 0, 0, PlannedFaults.RequestFault.NONE, true));
     }
 
     @Test
