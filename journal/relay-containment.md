@@ -60,7 +60,7 @@ then shrank it below what the app held, and its neighbour starved. They are now 
 
 ## Bandwidth
 
-Netty serves connections in turn, so an app with 200 downloads got 200 turns for each of a neighbour's. `Turns` gives each app 512 KiB in a pass.
+Netty serves connections in turn, so an app with 200 downloads got 200 turns for each of a neighbour's. `BandwidthScheduler` gives each app 512 KiB in a pass.
 `bench/proxy/run 40000 crowded`, medians of five runs of 3 s on an idle machine:
 
 | edge | boxes | the neighbours' requests a second | their p99 |

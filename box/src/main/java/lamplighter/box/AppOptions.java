@@ -108,7 +108,7 @@ final class AppOptions {
             description = "How long an app may take to exit when asked, before it is killed (default: 3s).")
     private Duration stopTimeout = AppTimeouts.DEFAULT.stop();
 
-    AppTimeouts patience() {
+    AppTimeouts timeouts() {
         return new AppTimeouts(startTimeout, idleTimeout, drainTimeout, stopTimeout);
     }
 

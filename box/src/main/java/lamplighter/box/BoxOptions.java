@@ -131,7 +131,7 @@ final class BoxOptions {
 
     private AgentSettings settings() {
         return new AgentSettings(
-                name, pool, weight, listen, advertise, bucket.config(), skew.clock(), apps.patience(), maxRequests);
+                name, pool, weight, listen, advertise, bucket.config(), skew.clock(), apps.timeouts(), maxRequests);
     }
 
     /** An agent with its ports open and its health checked, which has yet to start. */

@@ -18,7 +18,7 @@ import lamplighter.store.Store;
  * JVM on loopback. What it loads here, every later process maps from one shared file. Its argument is a scratch directory.
  */
 final class AotTrainingRun {
-    private static final String HOSTNAME = "rehearsal.example";
+    private static final String HOSTNAME = "training.example";
     private static final int LONGEST_SECONDS = 60;
 
     private final Path scratch;
@@ -26,7 +26,7 @@ final class AotTrainingRun {
 
     private AotTrainingRun(Path scratch, Store store) {
         this.scratch = scratch;
-        bucket = List.of("--bucket=s3://rehearsal", "--endpoint=" + store.endpoint());
+        bucket = List.of("--bucket=s3://training", "--endpoint=" + store.endpoint());
     }
 
     static void main(String[] arguments) throws IOException, InterruptedException {
@@ -38,7 +38,7 @@ final class AotTrainingRun {
         System.exit(0);
     }
 
-    /** Part of a rehearsal still makes a useful cache. */
+    /** Part of a run still makes a useful cache. */
     private static void giveUpInTheEnd() {
         try {
             Thread.sleep(LONGEST_SECONDS * 1000L);
@@ -76,7 +76,7 @@ final class AotTrainingRun {
         }
         Main.run("--help");
         // Its input is empty, which it takes for an agent that died before it had joined.
-        run("guard --name=other --identity=rehearsal");
+        run("guard --name=other --identity=training");
     }
 
     private void run(String words, String... more) {

@@ -138,8 +138,8 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** Direct access to the stored objects. The caller closes it. */
-    public Shelf shelf() {
-        return new Shelf(endpoint());
+    public StoredObjects storedObjects() {
+        return new StoredObjects(endpoint());
     }
 
     @Override

@@ -49,9 +49,9 @@ class CommandsIT {
     @Test
     void badInputChangesNothing() throws IOException {
         try (var cluster = Cluster.start(dir);
-                var shelf = cluster.shelf()) {
+                var storedObjects = cluster.storedObjects()) {
             cluster.ok("hosts", "add", "shop.example", "--app", "shop");
-            var before = shelf.tags("");
+            var before = storedObjects.tags("");
             Path malformed = Files.writeString(dir.resolve("malformed.txt"), "good.example\n\nhttp://bad.example\n");
             Path taken =
                     Files.writeString(dir.resolve("taken.csv"), "hostname,app\nnew.example,new\nshop.example,other\n");
@@ -69,7 +69,7 @@ class CommandsIT {
             assertThat(cluster.ok("hosts", "import", "--dry-run", good.toString()))
                     .contains("Would add 1 hostname.");
 
-            assertThat(shelf.tags("")).isEqualTo(before);
+            assertThat(storedObjects.tags("")).isEqualTo(before);
         }
     }
 
@@ -90,15 +90,15 @@ class CommandsIT {
     @Test
     void aNewerFormatIsRefused() {
         try (var cluster = Cluster.start(dir);
-                var shelf = cluster.shelf()) {
-            shelf.overwrite("cluster", "{\"format\":3,\"id\":\"future\"}");
-            var before = shelf.tags("");
+                var storedObjects = cluster.storedObjects()) {
+            storedObjects.overwrite("cluster", "{\"format\":3,\"id\":\"future\"}");
+            var before = storedObjects.tags("");
 
             for (String command : List.of("init", "hosts add a.example", "cluster set lease=9s", "status", "recover")) {
                 assertRefused(cluster.run(command.split(" ", -1)), 1, "has format 3");
             }
 
-            assertThat(shelf.tags("")).isEqualTo(before);
+            assertThat(storedObjects.tags("")).isEqualTo(before);
         }
     }
 

@@ -78,9 +78,9 @@ class DamageIT {
         edge.served("second.example");
         edge.served("third.example");
 
-        try (var shelf = cluster.shelf()) {
-            shelf.delete("apps/1");
-            shelf.overwrite("apps/2", "not a binding");
+        try (var storedObjects = cluster.storedObjects()) {
+            storedObjects.delete("apps/1");
+            storedObjects.overwrite("apps/2", "not a binding");
             for (String hostname : List.of("second.example", "third.example")) {
                 assertThat(edge.request("POST", hostname, "/").statusCode()).isNotEqualTo(200);
                 edge.awaitReply(hostname, reply -> reply.statusCode() == 503);
@@ -93,9 +93,9 @@ class DamageIT {
                     .as("the undamaged slot")
                     .isEqualTo(200);
 
-            shelf.overwrite("catalog/head", "not a head");
+            storedObjects.overwrite("catalog/head", "not a head");
             assertStopped();
-            shelf.overwrite("roster", "not a roster");
+            storedObjects.overwrite("roster", "not a roster");
         }
 
         assertThat(cluster.ok("recover")).contains("2 slots were missing or corrupt", "the roster was lost");

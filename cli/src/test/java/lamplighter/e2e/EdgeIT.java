@@ -64,11 +64,11 @@ class EdgeIT {
     @Test
     void the256thEdgeServesAndTheNextSaysWhyItDoesNot() throws Exception {
         try (var cluster = Cluster.start(dir);
-                Shelf shelf = cluster.shelf()) {
+                StoredObjects storedObjects = cluster.storedObjects()) {
             String others = IntStream.range(1, 256)
                     .mapToObj("{\"name\":\"other-%d\",\"pool\":\"p\",\"key\":\"k\"}"::formatted)
                     .collect(Collectors.joining(",", "{\"write\":\"w\",\"edges\":[", "]}"));
-            shelf.create("edges", others.getBytes(StandardCharsets.UTF_8));
+            storedObjects.create("edges", others.getBytes(StandardCharsets.UTF_8));
             cluster.box("a");
             Daemon last = cluster.edge("last");
             cluster.ok("hosts", "add", "shop.example");
@@ -80,7 +80,9 @@ class EdgeIT {
             await().atMost(Cluster.PATIENCE).until(() -> extra.log().contains(reason));
             assertThat(extra.admin("/readyz").statusCode()).isEqualTo(503);
             assertThat(extra.admin("/readyz").body()).contains(reason);
-            assertThat(shelf.text("edges")).contains("other-1\"", "last").doesNotContain("extra");
+            assertThat(storedObjects.text("edges"))
+                    .contains("other-1\"", "last")
+                    .doesNotContain("extra");
             assertThat(last.admin("/readyz").statusCode()).isEqualTo(200);
         }
     }

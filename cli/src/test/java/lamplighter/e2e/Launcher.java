@@ -79,7 +79,7 @@ public record Launcher(Path dir, Map<String, String> variables) {
                 .keySet()
                 .removeIf(name ->
                         name.startsWith("AWS_") || (name.startsWith("LAMPLIGHTER_") && !INHERITED.contains(name)));
-        environment.putAll(Shelf.KEYS);
+        environment.putAll(StoredObjects.KEYS);
         environment.putAll(variables);
         return builder;
     }

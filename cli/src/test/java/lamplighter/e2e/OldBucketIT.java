@@ -54,11 +54,11 @@ class OldBucketIT {
     }
 
     private static void fill(Cluster cluster, Path objects) throws IOException {
-        try (var shelf = cluster.shelf();
+        try (var storedObjects = cluster.storedObjects();
                 Stream<Path> files = Files.walk(objects)) {
-            shelf.createBucket();
+            storedObjects.createBucket();
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                shelf.create(objects.relativize(file).toString(), Files.readAllBytes(file));
+                storedObjects.create(objects.relativize(file).toString(), Files.readAllBytes(file));
             }
         }
     }

@@ -14,7 +14,7 @@ import lamplighter.transport.http.AnswerCounter;
 public final class AppMetrics {
     private final Counter requests;
     private final Gauge inFlight;
-    private final AnswerCounter tally;
+    private final AnswerCounter answerCounter;
     private final Counter wakes;
     private final Histogram wakeTime;
     private final Counter crashes;
@@ -25,7 +25,7 @@ public final class AppMetrics {
     public AppMetrics(PrometheusRegistry registry) {
         var meters = new Meters(registry, "lamplighter_");
         requests = meters.counter("requests", "Requests that the gate admitted.");
-        tally = new AnswerCounter(
+        answerCounter = new AnswerCounter(
                 meters.counter("refusals", "Requests that no app saw.", "reason"),
                 meters.counter("request_failures", "Requests that an app may have seen, unanswered.", "status"));
         wakes = meters.counter("wakes", "Apps woken.");
@@ -52,8 +52,8 @@ public final class AppMetrics {
         inFlight.set(nowInFlight);
     }
 
-    AnswerCounter tally() {
-        return tally;
+    AnswerCounter answerCounter() {
+        return answerCounter;
     }
 
     void woke(long nanos) {

@@ -75,7 +75,7 @@ public final class RequestGate implements Handler {
     }
 
     @Override
-    public AnswerCounter tally() {
-        return metrics.tally();
+    public AnswerCounter answerCounter() {
+        return metrics.answerCounter();
     }
 }

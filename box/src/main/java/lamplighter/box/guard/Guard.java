@@ -27,7 +27,7 @@ final class Guard implements Runner.Listener {
     private static final System.Logger LOG = System.getLogger(Guard.class.getName());
 
     /** By then the lease is over, and wardens need no help. */
-    private static final Duration SEAL_PATIENCE = Duration.ofSeconds(25);
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(25);
 
     private final Context context;
     private final String box;
@@ -129,7 +129,7 @@ final class Guard implements Runner.Listener {
     private void seal(String toSeal) {
         OwnSeal.seal(
                 context, box, toSeal, "its agent died, and its guard stopped the apps", () -> finished.complete(true));
-        context.after(SEAL_PATIENCE, () -> {
+        context.after(SEAL_TIMEOUT, () -> {
             LOG.log(WARNING, "the agent died and its apps are gone, but the bucket did not take the seal");
             finished.complete(false);
         });

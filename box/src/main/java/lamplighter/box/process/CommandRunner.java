@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import lamplighter.box.process.Enclosure.Census;
+import lamplighter.box.process.Enclosure.SweepResult;
 import lamplighter.box.process.Linux.Signal;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
@@ -36,11 +36,11 @@ final class CommandRunner implements Runner {
     private final Scheduler scheduler;
     private final Listener listener;
     private final Enclosure processes;
-    private final Strays strays;
+    private final EscapedProcesses escaped;
     private final Priority priority;
     private final Duration patrolGap;
     private final DeadMansSwitch lastResort;
-    private final Map<Integer, Life> lives = new HashMap<>();
+    private final Map<Integer, RunState> states = new HashMap<>();
     private final Map<Integer, Integer> runsByFirstProcess = new HashMap<>();
     private final List<Runnable> awaitingLeftovers = new ArrayList<>();
     private boolean frozen;
@@ -54,7 +54,7 @@ final class CommandRunner implements Runner {
         KILLING
     }
 
-    private static final class Life {
+    private static final class RunState {
         Phase phase = Phase.RUNNING;
         Ending ending = Ending.other("stopped");
     }
@@ -68,7 +68,7 @@ final class CommandRunner implements Runner {
         processes = cgroup != null
                 ? new RunCgroups(Path.of(cgroup))
                 : new MarkedProcesses(settings.identity(), user != null && user.isRoot());
-        strays = new Strays(processes, runsByFirstProcess);
+        escaped = new EscapedProcesses(processes, runsByFirstProcess);
         priority = new Priority(scheduler);
         patrolGap = cgroup != null || Priority.isRaised() ? PATROL_GAP : CLOSE_PATROL_GAP;
         lastResort = processes.deadMansSwitch(settings);
@@ -76,8 +76,8 @@ final class CommandRunner implements Runner {
 
     @Override
     public void start(Run run) {
-        var life = new Life();
-        lives.put(run.id(), life);
+        var state = new RunState();
+        states.put(run.id(), state);
         Process process;
         try {
             var builder = new ProcessBuilder(commandLine(run))
@@ -88,7 +88,7 @@ final class CommandRunner implements Runner {
             lastResort.arm();
             process = builder.start();
         } catch (IOException e) {
-            ended(life, Ending.other("could not be started: " + e.getMessage()));
+            ended(state, Ending.other("could not be started: " + e.getMessage()));
             return;
         }
         processes.spawned(process, run.id());
@@ -97,7 +97,7 @@ final class CommandRunner implements Runner {
         AppOutput.log(run.app(), process.getInputStream());
         Runnable exited = () -> {
             runsByFirstProcess.remove((int) process.pid(), run.id());
-            ended(life, Ending.exited(process.exitValue()));
+            ended(state, Ending.exited(process.exitValue()));
         };
         var _ = process.onExit().thenRunAsync(exited, scheduler);
         if (!patrolling) {
@@ -123,31 +123,31 @@ final class CommandRunner implements Runner {
 
     /** Looks for what apps have done to themselves: left their enclosure, or begun a session of full priority. */
     private void patrol() {
-        patrolling = !lives.isEmpty();
+        patrolling = !states.isEmpty();
         if (patrolling) {
             scheduler.after(patrolGap, this::patrol);
-            priority.lowerSessions(strays.search().enclosed());
+            priority.lowerSessions(escaped.search().enclosed());
         }
     }
 
-    private void ended(Life life, Ending ending) {
-        if (life.phase == Phase.RUNNING) {
-            life.phase = Phase.KILLING;
-            life.ending = ending;
+    private void ended(RunState state, Ending ending) {
+        if (state.phase == Phase.RUNNING) {
+            state.phase = Phase.KILLING;
+            state.ending = ending;
         }
         sweepSoon();
     }
 
     @Override
     public void adopt(Run run) {
-        lives.put(run.id(), new Life());
+        states.put(run.id(), new RunState());
     }
 
     @Override
     public void stop(int run) {
-        Life life = lives.get(run);
-        if (life != null && life.phase == Phase.RUNNING) {
-            life.phase = Phase.TO_BE_ASKED;
+        RunState state = states.get(run);
+        if (state != null && state.phase == Phase.RUNNING) {
+            state.phase = Phase.TO_BE_ASKED;
             scheduler.after(settings.stopTimeout(), () -> kill(run));
             sweepSoon();
         }
@@ -155,29 +155,30 @@ final class CommandRunner implements Runner {
 
     @Override
     public void kill(int run) {
-        Life life = lives.get(run);
-        if (life != null && life.phase != Phase.KILLING) {
-            life.ending = Ending.other(life.phase == Phase.ASKED ? "killed, as it did not exit when asked" : "killed");
-            life.phase = Phase.KILLING;
+        RunState state = states.get(run);
+        if (state != null && state.phase != Phase.KILLING) {
+            state.ending =
+                    Ending.other(state.phase == Phase.ASKED ? "killed, as it did not exit when asked" : "killed");
+            state.phase = Phase.KILLING;
             sweepSoon();
         }
     }
 
     @Override
     public void confirm(int run, Consumer<Boolean> stillRuns) {
-        stillRuns.accept(lives.containsKey(run));
+        stillRuns.accept(states.containsKey(run));
     }
 
     @Override
     public void setFrozen(boolean frozen) {
         this.frozen = frozen;
-        if (lives.isEmpty()) {
+        if (states.isEmpty()) {
             return;
         }
         if (!frozen) {
             processes.sweep(run -> {
-                Life life = lives.get(run);
-                return life == null || life.phase == Phase.KILLING ? Signal.NONE : Signal.CONT;
+                RunState state = states.get(run);
+                return state == null || state.phase == Phase.KILLING ? Signal.NONE : Signal.CONT;
             });
         }
         sweep(FIRST_PAUSE);
@@ -202,22 +203,25 @@ final class CommandRunner implements Runner {
 
     private void sweep(Duration pause) {
         nextSweep.cancel();
-        Census census = processes.sweep(this::signalFor);
+        SweepResult swept = processes.sweep(this::signalFor);
         if (!awaitingLeftovers.isEmpty()) {
-            confirmLeftovers(census, pause.equals(FIRST_PAUSE));
+            confirmLeftovers(swept, pause.equals(FIRST_PAUSE));
         }
-        BiPredicate<Integer, Life> looksGone = (run, life) -> life.phase != Phase.RUNNING && census.provesGone(run);
-        // Neither a freeze nor a stop is complete while a stray runs.
-        boolean concludes = frozen || lives.entrySet().stream().anyMatch(e -> looksGone.test(e.getKey(), e.getValue()));
-        boolean noStrays = concludes && strays.search().noneAtLarge();
-        Map.copyOf(lives).forEach((run, life) -> {
-            if (noStrays && looksGone.test(run, life)) {
-                forget(run, life.ending);
-            } else if (life.phase == Phase.TO_BE_ASKED && !frozen) {
-                life.phase = Phase.ASKED;
+        BiPredicate<Integer, RunState> looksGone =
+                (run, state) -> state.phase != Phase.RUNNING && swept.provesGone(run);
+        // Neither a freeze nor a stop is complete while an escaped process runs.
+        boolean concludes =
+                frozen || states.entrySet().stream().anyMatch(e -> looksGone.test(e.getKey(), e.getValue()));
+        boolean noneEscaped = concludes && escaped.search().noneAtLarge();
+        Map.copyOf(states).forEach((run, state) -> {
+            if (noneEscaped && looksGone.test(run, state)) {
+                forget(run, state.ending);
+            } else if (state.phase == Phase.TO_BE_ASKED && !frozen) {
+                state.phase = Phase.ASKED;
             }
         });
-        if (!awaitingLeftovers.isEmpty() || lives.values().stream().anyMatch(l -> frozen || l.phase != Phase.RUNNING)) {
+        if (!awaitingLeftovers.isEmpty()
+                || states.values().stream().anyMatch(l -> frozen || l.phase != Phase.RUNNING)) {
             Duration longer = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
             nextSweep.cancel();
             nextSweep = scheduler.after(pause, () -> sweep(longer));
@@ -225,33 +229,33 @@ final class CommandRunner implements Runner {
     }
 
     private void forget(int run, Ending ending) {
-        lives.remove(run);
-        if (lives.isEmpty()) {
+        states.remove(run);
+        if (states.isEmpty()) {
             lastResort.disarm();
         }
         listener.gone(run, ending);
     }
 
     private Signal signalFor(int run) {
-        Life life = lives.get(run);
-        if (life == null) {
+        RunState state = states.get(run);
+        if (state == null) {
             // Unless asked, leave it be: it may belong to a live agent of the same name.
             return awaitingLeftovers.isEmpty() ? Signal.NONE : Signal.KILL;
         }
-        return switch (life.phase) {
+        return switch (state.phase) {
             case KILLING -> Signal.KILL;
             case TO_BE_ASKED -> frozen ? Signal.STOP : Signal.TERM;
             case RUNNING, ASKED -> frozen ? Signal.STOP : Signal.NONE;
         };
     }
 
-    private void confirmLeftovers(Census census, boolean firstLook) {
-        long left = census.runsAlive().stream()
-                .filter(run -> !lives.containsKey(run))
+    private void confirmLeftovers(SweepResult swept, boolean firstLook) {
+        long left = swept.runsAlive().stream()
+                .filter(run -> !states.containsKey(run))
                 .count();
         if (left > 0 && firstLook) {
             LOG.log(WARNING, "killing " + left + " apps that an earlier agent left running");
-        } else if (left == 0 && census.complete()) {
+        } else if (left == 0 && swept.complete()) {
             awaitingLeftovers.forEach(scheduler::execute);
             awaitingLeftovers.clear();
         }

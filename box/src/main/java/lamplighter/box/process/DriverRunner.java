@@ -24,7 +24,7 @@ final class DriverRunner implements Runner {
     private final DriverListings listings;
     private final Scheduler scheduler;
     private final Listener listener;
-    private final Map<Integer, DriverRun> lives = new HashMap<>();
+    private final Map<Integer, DriverRun> states = new HashMap<>();
     private final DeadMansSwitch lastResort;
     private int leftoverHunts;
     private boolean frozen;
@@ -55,48 +55,48 @@ final class DriverRunner implements Runner {
     }
 
     private DriverRun track(Run run) {
-        DriverRun life = life(run.app(), run.environment(), ending -> {
-            lives.remove(run.id());
+        DriverRun state = state(run.app(), run.environment(), ending -> {
+            states.remove(run.id());
             disarmIfIdle();
             listener.gone(run.id(), ending);
         });
-        lives.put(run.id(), life);
-        return life;
+        states.put(run.id(), state);
+        return state;
     }
 
-    private DriverRun life(String app, Map<String, String> environment, Consumer<Ending> gone) {
+    private DriverRun state(String app, Map<String, String> environment, Consumer<Ending> gone) {
         return new DriverRun(app, environment, settings, driver, listings, scheduler, () -> frozen, gone);
     }
 
     private void disarmIfIdle() {
-        if (lives.isEmpty() && leftoverHunts == 0) {
+        if (states.isEmpty() && leftoverHunts == 0) {
             lastResort.disarm();
         }
     }
 
     @Override
     public void stop(int run) {
-        DriverRun life = lives.get(run);
-        if (life != null) {
-            life.stop();
+        DriverRun state = states.get(run);
+        if (state != null) {
+            state.stop();
         }
     }
 
     @Override
     public void kill(int run) {
-        DriverRun life = lives.get(run);
-        if (life != null) {
-            life.kill("killed");
+        DriverRun state = states.get(run);
+        if (state != null) {
+            state.kill("killed");
         }
     }
 
     @Override
     public void confirm(int run, Consumer<Boolean> stillRuns) {
         listings.share(outcome -> {
-            DriverRun life = lives.get(run);
-            boolean listed = life != null && outcome instanceof Done(List<String> apps) && apps.contains(life.app());
-            if (life != null && !listed && outcome instanceof Done && life.isWanted()) {
-                life.kill("the driver no longer lists it");
+            DriverRun state = states.get(run);
+            boolean listed = state != null && outcome instanceof Done(List<String> apps) && apps.contains(state.app());
+            if (state != null && !listed && outcome instanceof Done && state.isWanted()) {
+                state.kill("the driver no longer lists it");
             }
             stillRuns.accept(listed);
         });
@@ -107,7 +107,7 @@ final class DriverRunner implements Runner {
         this.frozen = frozen;
         // Only now: the calls that start apps share the guard's session, and must not outrank the agent.
         Priority.raiseSession(frozen);
-        lives.values().forEach(DriverRun::proceed);
+        states.values().forEach(DriverRun::proceed);
     }
 
     @Override
@@ -141,10 +141,10 @@ final class DriverRunner implements Runner {
     private void killUnknown(List<String> listed, Runnable done) {
         Map<String, DriverRun> leftovers = new HashMap<>();
         for (String app : listed) {
-            if (lives.values().stream().noneMatch(life -> life.app().equals(app))) {
+            if (states.values().stream().noneMatch(state -> state.app().equals(app))) {
                 var environment = new HashMap<>(settings.environment());
                 environment.put("LAMPLIGHTER_APP", app);
-                leftovers.put(app, life(app, environment, _ -> {
+                leftovers.put(app, state(app, environment, _ -> {
                     leftovers.remove(app);
                     if (leftovers.isEmpty()) {
                         done.run();
@@ -156,7 +156,7 @@ final class DriverRunner implements Runner {
             done.run();
         } else {
             LOG.log(WARNING, "killing " + leftovers.size() + " apps that an earlier agent left running");
-            leftovers.values().forEach(life -> life.kill("left over"));
+            leftovers.values().forEach(state -> state.kill("left over"));
         }
     }
 

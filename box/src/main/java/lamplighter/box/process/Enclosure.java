@@ -14,7 +14,7 @@ interface Enclosure {
      *
      * @param complete whether a run that is not listed is certain to have no process left
      */
-    record Census(Set<Integer> runsAlive, boolean complete) {
+    record SweepResult(Set<Integer> runsAlive, boolean complete) {
         boolean provesGone(int run) {
             return complete && !runsAlive.contains(run);
         }
@@ -33,7 +33,7 @@ interface Enclosure {
     void takeBack(int pid, int run);
 
     /** Applies to each run the signal chosen for it. */
-    Census sweep(IntFunction<Signal> signalForRun);
+    SweepResult sweep(IntFunction<Signal> signalForRun);
 
     DeadMansSwitch deadMansSwitch(RunnerSettings settings);
 }

@@ -101,7 +101,7 @@ final class MarkedProcesses implements Enclosure {
      * the listing is repeated until all that is new in it is known to be somebody else's.
      */
     @Override
-    public Census sweep(IntFunction<Signal> signalForRun) {
+    public SweepResult sweep(IntFunction<Signal> signalForRun) {
         Set<Integer> alive = new HashSet<>();
         Set<Integer> seen = new HashSet<>();
         boolean readable = true;
@@ -116,21 +116,21 @@ final class MarkedProcesses implements Enclosure {
             Map<Integer, Integer> runsToKill = new HashMap<>();
             for (int pid : listed) {
                 try {
-                    mayHaveForked |= seen.add(pid) && visit(pid, signalForRun, alive, runsToKill);
+                    mayHaveForked |= seen.add(pid) && inspect(pid, signalForRun, alive, runsToKill);
                 } catch (IOException e) {
                     readable = false;
                 }
             }
             killYoungestFirst(runsToKill, alive);
             if (!mayHaveForked) {
-                return new Census(alive, readable);
+                return new SweepResult(alive, readable);
             }
         }
-        return new Census(alive, false);
+        return new SweepResult(alive, false);
     }
 
     /** Returns false only for a process that is certainly not an app's. */
-    private boolean visit(
+    private boolean inspect(
             int pid, IntFunction<Signal> signalForRun, Set<Integer> alive, Map<Integer, Integer> runsToKill)
             throws IOException {
         long mark = readMark(pid);

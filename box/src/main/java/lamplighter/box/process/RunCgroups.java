@@ -72,11 +72,11 @@ final class RunCgroups implements Enclosure {
     }
 
     @Override
-    public Census sweep(IntFunction<Signal> signalForRun) {
+    public SweepResult sweep(IntFunction<Signal> signalForRun) {
         String[] names = root.toFile().list();
         Set<Integer> alive = new HashSet<>();
         if (names == null) {
-            return new Census(alive, false);
+            return new SweepResult(alive, false);
         }
         for (String name : names) {
             Matcher match = NAME.matcher(name);
@@ -89,7 +89,7 @@ final class RunCgroups implements Enclosure {
             }
         }
         ending.retainAll(alive);
-        return new Census(alive, true);
+        return new SweepResult(alive, true);
     }
 
     private void apply(int run, Signal signal) {

@@ -60,7 +60,7 @@ public record RunnerSettings(
             return;
         }
         Priority.raiseSession(true);
-        Strays.adoptOrphans();
+        EscapedProcesses.adoptOrphans();
         LOG.log(INFO, cgroup != null ? "each app gets a cgroup under " + cgroup : "apps are tracked without cgroups");
         if (user != null && user.kind() == AppUser.Kind.GROUP_PER_APP) {
             LOG.log(

@@ -3,9 +3,9 @@ package lamplighter.box.apps;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static lamplighter.box.Eventually.eventually;
-import static lamplighter.box.apps.AppBench.assertStillWaiting;
-import static lamplighter.box.apps.AppBench.finish;
-import static lamplighter.box.apps.AppBench.refusal;
+import static lamplighter.box.apps.AppFixture.assertStillWaiting;
+import static lamplighter.box.apps.AppFixture.finish;
+import static lamplighter.box.apps.AppFixture.refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -23,77 +23,77 @@ import org.junit.jupiter.api.Timeout;
 /** Which apps start, when, and what counts as their failure. */
 @Timeout(60)
 class OnDemandAppTest {
-    private final AppBench bench = new AppBench();
+    private final AppFixture fixture = new AppFixture();
 
     @AfterEach
     void close() {
-        bench.close();
+        fixture.close();
     }
 
     @Test
     void aStartThatTheGuardHadToKillIsRepeatedForTheSameRequest() throws Exception {
-        bench.listensAtOnce = false;
-        var request = bench.open().get("shop");
+        fixture.listensAtOnce = false;
+        var request = fixture.open().get("shop");
 
-        bench.nextRun().end(Ending.interrupted("the lease lapsed while it was starting"));
+        fixture.nextRun().end(Ending.interrupted("the lease lapsed while it was starting"));
         assertStillWaiting(request, ofMillis(100));
-        bench.nextRun().listen();
+        fixture.nextRun().listen();
 
         assertThat(request.get().body()).isEqualTo("run 2");
     }
 
     @Test
     void aLapseGivesWaitingRequestsBackAndDoesNotUseUpTheStartTimeout() throws Exception {
-        bench.listensAtOnce = false;
-        bench.startTimeout = ofSeconds(2);
-        var request = bench.open().get("shop");
-        var run = bench.nextRun();
+        fixture.listensAtOnce = false;
+        fixture.startTimeout = ofSeconds(2);
+        var request = fixture.open().get("shop");
+        var run = fixture.nextRun();
 
-        bench.apps.freeze();
+        fixture.apps.freeze();
         assertThat(refusal(request)).isEqualTo("lease-lapsed");
-        Thread.sleep(bench.startTimeout.plusMillis(300));
-        bench.apps.thaw();
+        Thread.sleep(fixture.startTimeout.plusMillis(300));
+        fixture.apps.thaw();
         run.listen();
 
-        assertThat(bench.get("shop").get().body()).isEqualTo("run 1");
+        assertThat(fixture.get("shop").get().body()).isEqualTo("run 1");
     }
 
     @Test
     void anAppThatEndsWhileIdleEarnsNoPauseWhateverItsStatus() throws Exception {
-        bench.open();
+        fixture.open();
         for (int run = 1; run <= 8; run++) {
-            assertThat(bench.get("shop").get().body()).isEqualTo("run " + run);
-            bench.nextRun().end(Ending.exited(run / 5));
+            assertThat(fixture.get("shop").get().body()).isEqualTo("run " + run);
+            fixture.nextRun().end(Ending.exited(run / 5));
         }
-        assertThat(bench.tenure.movesAskedFor).isEmpty();
+        assertThat(fixture.tenure.movesAskedFor).isEmpty();
     }
 
     @Test
     void anAppThatDoesNotStartIsNamedAndTriedElsewhereAfterItsSecondFailure() throws Exception {
-        bench.listensAtOnce = false;
-        var first = bench.open().get("shop");
-        bench.nextRun().end(Ending.exited(0));
+        fixture.listensAtOnce = false;
+        var first = fixture.open().get("shop");
+        fixture.nextRun().end(Ending.exited(0));
         assertThat(refusal(first)).isEqualTo("app-failed");
-        assertThat(bench.tenure.movesAskedFor).isEmpty();
+        assertThat(fixture.tenure.movesAskedFor).isEmpty();
 
         eventually("it is reported", () -> troubles().contains("it does not start: exited with status 0"));
         Thread.sleep(600); // Its pause.
-        var second = bench.get("shop");
-        bench.nextRun().end(Ending.exited(3));
+        var second = fixture.get("shop");
+        fixture.nextRun().end(Ending.exited(3));
 
         assertThat(refusal(second)).isEqualTo("app-failed");
-        assertThat(bench.tenure.movesAskedFor).containsExactly("shop: exited with status 3");
+        assertThat(fixture.tenure.movesAskedFor).containsExactly("shop: exited with status 3");
     }
 
     @Test
     void aBoxOnWhichFiveAppsInARowDoNotStartComplainsForAWhile() throws Exception {
         var complaints = new LinkedBlockingQueue<String>();
-        bench.boxHealth.reportTo(complaint -> complaints.add(String.valueOf(complaint)));
-        bench.open();
+        fixture.boxHealth.reportTo(complaint -> complaints.add(String.valueOf(complaint)));
+        fixture.open();
         failTwice("a", "b", "c", "d");
-        bench.listensAtOnce = true;
-        bench.get("sound").get();
-        bench.nextRun();
+        fixture.listensAtOnce = true;
+        fixture.get("sound").get();
+        fixture.nextRun();
         failTwice("e", "f", "g", "h", "i");
 
         assertThat(complaints.take()).endsWith("did not start on it: e, f, g, h, i");
@@ -102,38 +102,38 @@ class OnDemandAppTest {
 
     @Test
     void startsAreBoundedTheMostWantedGoesFirstAndIdleCoresLetMoreIn() throws Exception {
-        bench.listensAtOnce = false;
-        bench.maxStarts = 1;
-        var first = bench.open().get("first");
-        var running = bench.nextRun();
-        var once = bench.get("once");
+        fixture.listensAtOnce = false;
+        fixture.maxStarts = 1;
+        var first = fixture.open().get("first");
+        var running = fixture.nextRun();
+        var once = fixture.get("once");
         assertStillWaiting(once, ofMillis(300));
-        var twice = List.of(bench.get("twice"), bench.get("twice"));
+        var twice = List.of(fixture.get("twice"), fixture.get("twice"));
         assertStillWaiting(twice.getLast(), ofMillis(300));
-        assertThat(bench.runs).hasSize(1);
+        assertThat(fixture.runs).hasSize(1);
 
         running.listen();
-        assertThat(bench.nextRun().app).isEqualTo("twice");
+        assertThat(fixture.nextRun().app).isEqualTo("twice");
         assertThat(first.get().statusCode()).isEqualTo(200);
         assertStillWaiting(once, ofMillis(300));
-        assertThat(bench.runs).hasSize(2);
+        assertThat(fixture.runs).hasSize(2);
 
-        bench.idleCores = 1;
-        bench.nextRun().listen();
+        fixture.idleCores = 1;
+        fixture.nextRun().listen();
         assertThat(once.get().body()).isEqualTo("run 3");
     }
 
     @Test
     void aFullBoxPutsItsLongestIdleAppToSleepAndNoneThatIsInUse() throws Exception {
-        bench.maxAwake = 3;
-        var poll = bench.open().send("GET", "busy", "/poll");
-        var polling = bench.nextOpen();
-        bench.get("older").get();
-        bench.get("newer").get();
+        fixture.maxAwake = 3;
+        var poll = fixture.open().send("GET", "busy", "/poll");
+        var polling = fixture.nextOpen();
+        fixture.get("older").get();
+        fixture.get("newer").get();
 
-        assertThat(bench.get("fourth").get().statusCode()).isEqualTo(200);
+        assertThat(fixture.get("fourth").get().statusCode()).isEqualTo(200);
 
-        assertThat(bench.runs)
+        assertThat(fixture.runs)
                 .filteredOn(run -> !run.isAlive())
                 .map(run -> run.app)
                 .containsExactly("older");
@@ -143,40 +143,40 @@ class OnDemandAppTest {
 
     @Test
     void aBoxThatStaysFullAsksForAnotherBeforeItRefuses() throws Exception {
-        bench.maxAwake = 1;
-        var _ = bench.open().send("GET", "busy", "/poll");
-        bench.nextOpen();
+        fixture.maxAwake = 1;
+        var _ = fixture.open().send("GET", "busy", "/poll");
+        fixture.nextOpen();
 
-        assertThat(refusal(bench.get("shop"))).isEqualTo("overloaded");
+        assertThat(refusal(fixture.get("shop"))).isEqualTo("overloaded");
 
-        assertThat(bench.tenure.movesAskedFor).contains("shop: its box is full of apps in use");
+        assertThat(fixture.tenure.movesAskedFor).contains("shop: its box is full of apps in use");
         assertThat(troubles()).containsExactly("its box is full of apps in use");
     }
 
     @Test
     void aHungAppIsReportedAndThenReplacedOnceARequestHasBeenGivenUp() throws Exception {
-        bench.hangTimeout = ofSeconds(1);
-        bench.open().get("shop").get();
-        bench.nextRun().hung = true;
-        var impatient = bench.get("shop");
-        var patient = bench.get("shop");
+        fixture.hangTimeout = ofSeconds(1);
+        fixture.open().get("shop").get();
+        fixture.nextRun().hung = true;
+        var impatient = fixture.get("shop");
+        var patient = fixture.get("shop");
         eventually("it is reported", () -> troubles().toString().contains("answered nothing"));
-        assertStillWaiting(patient, bench.hangTimeout);
+        assertStillWaiting(patient, fixture.hangTimeout);
 
         impatient.cancel(true);
 
         assertThat(patient.get().statusCode()).isEqualTo(504);
-        assertThat(bench.get("shop").get().body()).isEqualTo("run 2");
+        assertThat(fixture.get("shop").get().body()).isEqualTo("run 2");
         eventually("it is well", () -> troubles().isEmpty());
     }
 
     @Test
     void anAppThatOnlyHoldsLongPollsIsLeftAlone() throws Exception {
-        bench.hangTimeout = ofSeconds(2);
-        var impatient = bench.open().send("GET", "shop", "/poll");
-        bench.nextOpen();
-        var patient = bench.send("GET", "shop", "/poll");
-        var polling = bench.nextOpen();
+        fixture.hangTimeout = ofSeconds(2);
+        var impatient = fixture.open().send("GET", "shop", "/poll");
+        fixture.nextOpen();
+        var patient = fixture.send("GET", "shop", "/poll");
+        var polling = fixture.nextOpen();
         impatient.cancel(true);
 
         assertStillWaiting(patient, ofSeconds(3));
@@ -188,32 +188,32 @@ class OnDemandAppTest {
     @Test
     void anAppStartsOnlyAfterItsPrepareStepHasEndedEvenInFailure() throws Exception {
         var preparing = new CompletableFuture<Consumer<Optional<String>>>();
-        bench.prepare = (_, ended) -> preparing.complete(ended);
-        bench.open().apps.prepare("shop");
+        fixture.prepare = (_, ended) -> preparing.complete(ended);
+        fixture.open().apps.prepare("shop");
         var ended = preparing.get();
-        var request = bench.get("shop");
-        assertThat(bench.get("blog").get().body()).isEqualTo("run 1");
+        var request = fixture.get("shop");
+        assertThat(fixture.get("blog").get().body()).isEqualTo("run 1");
         assertStillWaiting(request, ofMillis(300));
 
-        bench.traffic.execute(() -> ended.accept(Optional.of("exited with status 1")));
+        fixture.traffic.execute(() -> ended.accept(Optional.of("exited with status 1")));
 
         assertThat(request.get().body()).isEqualTo("run 2");
     }
 
     private void failTwice(String... apps) throws Exception {
-        bench.listensAtOnce = false;
+        fixture.listensAtOnce = false;
         for (int round = 0; round < 2; round++) {
             Thread.sleep(round * 600L); // Their pause.
             for (String app : apps) {
-                var request = bench.get(app);
-                bench.nextRun().end(Ending.exited(1));
+                var request = fixture.get(app);
+                fixture.nextRun().end(Ending.exited(1));
                 assertThat(refusal(request)).isEqualTo("app-failed");
             }
         }
     }
 
     private List<String> troubles() {
-        return bench.apps.load().stream()
+        return fixture.apps.load().stream()
                 .map(AppLoad::trouble)
                 .filter(Objects::nonNull)
                 .toList();

@@ -27,40 +27,40 @@ class GuardedCommandTest {
 
     @Test
     void appAndItsDaemonFreezeWhenTheLeaseEndsAndThawWhenItResumes() throws Exception {
-        try (var bench = bench("a")) {
-            List<String> shop = wake(bench, 1, "shop");
+        try (var fixture = fixture("a")) {
+            List<String> shop = wake(fixture, 1, "shop");
 
-            bench.lease(ofMillis(300));
+            fixture.lease(ofMillis(300));
             eventually("both are frozen", () -> states(shop).equals("TT"));
 
-            bench.lease(ofHours(1));
+            fixture.lease(ofHours(1));
             eventually("both run again", () -> states(shop).equals("SS"));
         }
     }
 
     @Test
     void stopIsConfirmedOnlyWhenTheDaemonIsGoneAndSparesOtherApps() throws Exception {
-        try (var bench = bench("a")) {
-            List<String> stubborn = wake(bench, 1, "stubborn");
-            List<String> blog = wake(bench, 2, "blog");
+        try (var fixture = fixture("a")) {
+            List<String> stubborn = wake(fixture, 1, "stubborn");
+            List<String> blog = wake(fixture, 2, "blog");
 
-            bench.tell(guard -> guard.stop(1));
-            eventually("the stop is confirmed", () -> bench.gone.containsKey(1));
+            fixture.tell(guard -> guard.stop(1));
+            eventually("the stop is confirmed", () -> fixture.gone.containsKey(1));
 
             assertThat(states(stubborn)).isEmpty();
-            assertThat(bench.gone.get(1)).contains("did not exit when asked");
+            assertThat(fixture.gone.get(1)).contains("did not exit when asked");
             assertThat(states(blog)).hasSize(2);
         }
     }
 
     @Test
     void crashOfTheFirstProcessEndsTheWholeRun() throws Exception {
-        try (var bench = new Bench(folder, "a", Kind.COMMAND, "setsid sleep 600 & echo $! >child; exit 3")) {
-            bench.lease(ofHours(1));
-            bench.start(1, "shop");
-            eventually("it is gone", () -> bench.gone.containsKey(1));
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, "setsid sleep 600 & echo $! >child; exit 3")) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
+            eventually("it is gone", () -> fixture.gone.containsKey(1));
 
-            assertThat(bench.gone.get(1)).isEqualTo("exited with status 3");
+            assertThat(fixture.gone.get(1)).isEqualTo("exited with status 3");
             assertThat(states(Files.readAllLines(folder.resolve("child")))).isEmpty();
         }
     }
@@ -68,15 +68,15 @@ class GuardedCommandTest {
     @Test
     void frozenAppIsKilledWithoutRunningAgain() throws Exception {
         String script = "trap 'echo >>woke' CONT TERM; echo $$ >shop; while :; do sleep 0.01; done";
-        try (var bench = new Bench(folder, "a", Kind.COMMAND, script)) {
-            bench.lease(ofHours(1));
-            bench.start(1, "shop");
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script)) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
             eventually("it runs", () -> pids("shop").size() == 1);
-            bench.tell(guard -> guard.setLapsed(true));
+            fixture.tell(guard -> guard.setLapsed(true));
             eventually("it is frozen", () -> states(pids("shop")).matches("[TD]"));
 
-            bench.tell(guard -> guard.kill(1));
-            eventually("it is gone", () -> bench.gone.containsKey(1));
+            fixture.tell(guard -> guard.kill(1));
+            eventually("it is gone", () -> fixture.gone.containsKey(1));
 
             assertThat(folder.resolve("woke")).doesNotExist();
         }
@@ -91,15 +91,15 @@ class GuardedCommandTest {
                 done
                 wait -f' 2>/dev/null
                 """;
-        try (var bench = new Bench(folder, "a", Kind.COMMAND, "mkfifo pipe\n" + script)) {
-            bench.lease(ofHours(1));
-            bench.start(1, "shop");
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, "mkfifo pipe\n" + script)) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
             eventually("the workers run", () -> pids("shop").size() == 60);
-            bench.tell(guard -> guard.setLapsed(true));
+            fixture.tell(guard -> guard.setLapsed(true));
             eventually("they are frozen", () -> states(pids("shop")).matches("T{60}"));
 
-            bench.tell(guard -> guard.kill(1));
-            eventually("it is gone", () -> bench.gone.containsKey(1));
+            fixture.tell(guard -> guard.kill(1));
+            eventually("it is gone", () -> fixture.gone.containsKey(1));
 
             assertThat(folder.resolve("woke")).doesNotExist();
         }
@@ -108,12 +108,12 @@ class GuardedCommandTest {
     @Test
     void childThatChangesItsLimitOnLocksIsNotLeftRunningByAFreeze() throws Exception {
         String script = "prlimit --locks=100:100 sh -c 'echo $$ >shop; exec sleep 60' & wait; exec sleep 60";
-        try (var bench = new Bench(folder, "a", Kind.COMMAND, script)) {
-            bench.lease(ofHours(1));
-            bench.start(1, "shop");
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script)) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
             eventually("it has begun", () -> pids("shop").size() == 1);
 
-            bench.tell(guard -> guard.setLapsed(true));
+            fixture.tell(guard -> guard.setLapsed(true));
 
             eventually("it is frozen or gone", () -> states(pids("shop")).matches("T?"));
         }
@@ -121,8 +121,8 @@ class GuardedCommandTest {
 
     @Test
     void appsRankBelowTheAgentAlsoInSessionsThatTheyBegin() throws Exception {
-        try (var bench = bench("a")) {
-            for (String pid : wake(bench, 1, "shop")) {
+        try (var fixture = fixture("a")) {
+            for (String pid : wake(fixture, 1, "shop")) {
                 assertThat(nice(pid)).isEqualTo(Math.min(19, Math.max(0, nice("self")) + 10));
                 Path session = Path.of("/proc", pid, "autogroup");
                 eventually(
@@ -135,23 +135,23 @@ class GuardedCommandTest {
 
     @Test
     void nothingStartsWithoutALease() throws Exception {
-        try (var bench = bench("a")) {
-            bench.start(1, "shop");
-            bench.start(2, "blog");
-            bench.tell(guard -> guard.stop(2));
-            assertThat(bench.started).isEmpty();
-            assertThat(bench.gone).containsOnlyKeys(2);
+        try (var fixture = fixture("a")) {
+            fixture.start(1, "shop");
+            fixture.start(2, "blog");
+            fixture.tell(guard -> guard.stop(2));
+            assertThat(fixture.started).isEmpty();
+            assertThat(fixture.gone).containsOnlyKeys(2);
 
-            bench.lease(ofHours(1));
-            assertThat(bench.started).containsOnlyKeys(1);
+            fixture.lease(ofHours(1));
+            assertThat(fixture.started).containsOnlyKeys(1);
         }
     }
 
     @Test
     void successorKillsLeftoversOfItsOwnBoxBeforeItStartsAnything() throws Exception {
-        try (var earlier = bench("a");
-                var neighbour = bench("b");
-                var successor = bench("a")) {
+        try (var earlier = fixture("a");
+                var neighbour = fixture("b");
+                var successor = fixture("a")) {
             List<String> leftover = wake(earlier, 1, "shop");
             List<String> others = wake(neighbour, 1, "blog");
 
@@ -167,9 +167,9 @@ class GuardedCommandTest {
 
     @Test
     void guardThatLostItsLeaseLeavesItsTwinsAppsAlone() throws Exception {
-        try (var twin = bench("a")) {
+        try (var twin = fixture("a")) {
             List<String> twins = wake(twin, 2, "blog");
-            try (var old = bench("a")) {
+            try (var old = fixture("a")) {
                 wake(old, 1, "shop");
                 old.tell(guard -> guard.setLapsed(true));
             }
@@ -177,13 +177,13 @@ class GuardedCommandTest {
         }
     }
 
-    private Bench bench(String box) throws IOException {
-        return new Bench(folder, box, Kind.COMMAND, DAEMONIZES);
+    private GuardFixture fixture(String box) throws IOException {
+        return new GuardFixture(folder, box, Kind.COMMAND, DAEMONIZES);
     }
 
-    private List<String> wake(Bench bench, int run, String app) throws Exception {
-        bench.lease(ofHours(1));
-        bench.start(run, app);
+    private List<String> wake(GuardFixture fixture, int run, String app) throws Exception {
+        fixture.lease(ofHours(1));
+        fixture.start(run, app);
         eventually(app + " and its daemon run", () -> states(pids(app)).equals("SS"));
         return pids(app);
     }

@@ -33,31 +33,31 @@ class GuardedDriverTest {
     @TempDir
     Path folder;
 
-    private Bench bench;
+    private GuardFixture fixture;
 
     @BeforeEach
     void setUp() throws IOException {
         Files.createDirectory(folder.resolve("running"));
         Files.createFile(folder.resolve("calls"));
-        bench = new Bench(folder, "a", Kind.DRIVER, DRIVER);
-        bench.lease(ofHours(1));
+        fixture = new GuardFixture(folder, "a", Kind.DRIVER, DRIVER);
+        fixture.lease(ofHours(1));
     }
 
     @AfterEach
     void tearDown() {
-        bench.close();
+        fixture.close();
     }
 
     @Test
     void lapseFreezesResumeThawsAndStopStops() throws Exception {
         wakeShop();
-        assertThat(bench.started).containsEntry(1, "10.1.2.3:80");
+        assertThat(fixture.started).containsEntry(1, "10.1.2.3:80");
 
-        bench.lease(ofMillis(900));
+        fixture.lease(ofMillis(900));
         eventually("it is frozen", () -> calls().contains("freeze shop"));
-        bench.lease(ofHours(1));
-        bench.tell(guard -> guard.stop(1));
-        eventually("it is gone", () -> bench.gone.containsKey(1));
+        fixture.lease(ofHours(1));
+        fixture.tell(guard -> guard.stop(1));
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
 
         assertThat(calls()).containsExactly("start shop", "freeze shop", "thaw shop", "stop shop");
     }
@@ -68,12 +68,12 @@ class GuardedDriverTest {
         Files.createFile(folder.resolve("lie-stop"));
         Path lie = Files.createFile(folder.resolve("lie-kill"));
 
-        bench.tell(guard -> guard.stop(1));
+        fixture.tell(guard -> guard.stop(1));
         eventually("the kill is repeated", () -> Collections.frequency(calls(), "kill shop") >= 2);
-        assertThat(bench.gone).isEmpty();
+        assertThat(fixture.gone).isEmpty();
 
         Files.delete(lie);
-        eventually("it is gone", () -> bench.gone.containsKey(1));
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
     }
 
     @Test
@@ -81,8 +81,8 @@ class GuardedDriverTest {
         wakeShop();
         Files.createFile(folder.resolve("fail-freeze"));
 
-        bench.tell(guard -> guard.setLapsed(true));
-        eventually("it is gone", () -> bench.gone.containsKey(1));
+        fixture.tell(guard -> guard.setLapsed(true));
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
 
         assertThat(calls()).containsExactly("start shop", "freeze shop", "kill shop");
     }
@@ -90,13 +90,13 @@ class GuardedDriverTest {
     @Test
     void lapseDoesNotWaitForAStartThatHangs() throws Exception {
         Files.createFile(folder.resolve("hang-start"));
-        bench.start(1, "shop");
+        fixture.start(1, "shop");
         eventually("the start has begun", () -> calls().contains("start shop"));
 
-        bench.tell(guard -> guard.setLapsed(true));
-        eventually("it is gone", () -> bench.gone.containsKey(1));
+        fixture.tell(guard -> guard.setLapsed(true));
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
 
-        assertThat(bench.gone.get(1)).contains("lease lapsed");
+        assertThat(fixture.gone.get(1)).contains("lease lapsed");
         assertThat(calls()).containsExactly("start shop", "kill shop");
     }
 
@@ -104,15 +104,15 @@ class GuardedDriverTest {
     void leftoversAreKilledBeforeTheFirstStart() throws Exception {
         Files.createFile(folder.resolve("running/shop"));
 
-        bench.tell(GuardedApps::killLeftovers);
+        fixture.tell(GuardedApps::killLeftovers);
         wakeShop();
 
         assertThat(calls()).containsExactly("kill shop", "start shop");
     }
 
     private void wakeShop() throws Exception {
-        bench.start(1, "shop");
-        eventually("it has started", () -> bench.started.containsKey(1));
+        fixture.start(1, "shop");
+        eventually("it has started", () -> fixture.started.containsKey(1));
     }
 
     private List<String> calls() throws IOException {

@@ -12,16 +12,16 @@ import lamplighter.protocol.roster.Member;
 import org.jspecify.annotations.Nullable;
 
 /** The part that {@code hosts show} and {@code apps show} share: who serves it or why nobody does, and its last move. */
-record Ownership(AppReport explanation) {
+record Ownership(AppReport report) {
     ObjectNode addTo(ObjectNode json) {
-        SlotStatus standing = explanation.standing();
+        SlotStatus standing = report.standing();
         Member server = standing.server();
-        Binding binding = explanation.binding();
+        Binding binding = report.binding();
         json.put("box", server == null ? null : server.box())
                 .put("incarnation", server == null ? null : server.incarnation())
                 .put("address", server == null ? null : server.profile().address())
                 .put("generation", binding == null ? null : binding.generation())
-                .put("slot", explanation.rows().getFirst().slot())
+                .put("slot", report.rows().getFirst().slot())
                 .put("dark", standing.isDark() || trouble() != null);
         if (trouble() != null) {
             json.put("why_dark", trouble()).putNull("dark_since");
@@ -38,9 +38,9 @@ record Ownership(AppReport explanation) {
     }
 
     Table addTo(Table table) {
-        SlotStatus standing = explanation.standing();
+        SlotStatus standing = report.standing();
         Member server = standing.server();
-        Binding binding = explanation.binding();
+        Binding binding = report.binding();
         if (server != null) {
             Profile profile = server.profile();
             table.row("Box", "%s in pool %s, at %s".formatted(profile.box(), profile.pool(), profile.address()))
@@ -51,18 +51,18 @@ record Ownership(AppReport explanation) {
         } else {
             table.row("Dark", standing.whyDark());
             if (standing.since() != null) {
-                table.row("Dark since", Words.moment(standing.since(), explanation.now()));
+                table.row("Dark since", Words.moment(standing.since(), report.now()));
             }
         }
-        table.row("Slot", explanation.rows().getFirst().slot());
+        table.row("Slot", report.rows().getFirst().slot());
         if (binding != null && binding.generation() > 0) {
             table.row("Generation", binding.generation())
-                    .row("Last moved", Words.moment(binding.since(), explanation.now()) + ": " + binding.cause());
+                    .row("Last moved", Words.moment(binding.since(), report.now()) + ": " + binding.cause());
         }
         return table;
     }
 
     private @Nullable String trouble() {
-        return explanation.standing().troubleOf(explanation.rows().getFirst().app());
+        return report.standing().troubleOf(report.rows().getFirst().app());
     }
 }

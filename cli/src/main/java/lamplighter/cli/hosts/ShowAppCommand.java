@@ -21,11 +21,11 @@ final class ShowAppCommand extends ReportingCommand {
 
     @Override
     protected int run() {
-        AppReport explanation = await(context -> AppReport.ofApp(context, app));
-        List<String> live = hostnames(explanation, Row.Status.LIVE);
-        List<String> removed = hostnames(explanation, Row.Status.REMOVED);
+        AppReport report = await(context -> AppReport.ofApp(context, app));
+        List<String> live = hostnames(report, Row.Status.LIVE);
+        List<String> removed = hostnames(report, Row.Status.REMOVED);
         String status = !live.isEmpty() ? "live" : !removed.isEmpty() ? "dormant" : "deleted";
-        OptionalInt state = explanation.stateBytes();
+        OptionalInt state = report.stateBytes();
 
         var json = object().put("app", app).put("status", status);
         live.forEach(json.putArray("hostnames")::add);
@@ -40,13 +40,13 @@ final class ShowAppCommand extends ReportingCommand {
         }
         table.row("State", state.isPresent() ? Words.count(state.getAsInt(), "byte") : "none");
 
-        var ownership = new Ownership(explanation);
+        var ownership = new Ownership(report);
         report(ownership.addTo(json), ownership.addTo(table));
         return 0;
     }
 
-    private static List<String> hostnames(AppReport explanation, Row.Status status) {
-        return explanation.rows().stream()
+    private static List<String> hostnames(AppReport report, Row.Status status) {
+        return report.rows().stream()
                 .filter(row -> row.status() == status)
                 .map(Row::hostname)
                 .toList();

@@ -21,15 +21,15 @@ final class ShowCommand extends ReportingCommand {
 
     @Override
     protected int run() {
-        AppReport explanation = await(context -> AppReport.ofHostname(context, hostname));
-        Row row = explanation.rows().getFirst();
+        AppReport report = await(context -> AppReport.ofHostname(context, hostname));
+        Row row = report.rows().getFirst();
         var json = object().put("hostname", hostname).put("app", row.app());
         var table = new Table().row("Hostname", hostname);
         if (!row.hostname().equals(hostname)) {
             json.put("wildcard", row.hostname());
             table.row("Wildcard", row.hostname());
         }
-        var ownership = new Ownership(explanation);
+        var ownership = new Ownership(report);
         report(ownership.addTo(json), ownership.addTo(table.row("App", row.app())));
         return 0;
     }

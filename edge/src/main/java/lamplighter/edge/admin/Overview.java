@@ -40,14 +40,14 @@ record Overview(
     record Move(String hostname, int others, String from, String to, long generation, long seconds) {}
 
     /** The catalog, counted by slot. */
-    private static final class Census {
+    private static final class SlotCounts {
         final int[] hostnames;
         final String[] examples;
         final PriorityQueue<Row> longestDark;
         int total;
         int dark;
 
-        Census(Fleet fleet, SlotWatch watch, int slots, long now) {
+        SlotCounts(Fleet fleet, SlotWatch watch, int slots, long now) {
             hostnames = new int[slots];
             examples = new String[slots];
             longestDark = new PriorityQueue<>(Comparator.comparing((Row row) -> watch.darkFor(row.slot(), now)));
@@ -69,29 +69,29 @@ record Overview(
 
     static Overview of(EdgeProfile edge, Fleet fleet, SlotWatch watch, long now) {
         Roster roster = fleet.roster();
-        var membershipDiff = new Census(fleet, watch, roster.slots(), now);
+        var counts = new SlotCounts(fleet, watch, roster.slots(), now);
         return new Overview(
                 edge.name(),
                 edge.pool(),
                 roster.epoch(),
                 fleet.trouble(),
-                membershipDiff.total,
-                membershipDiff.dark,
-                boxes(roster, fleet, watch, membershipDiff),
-                dark(fleet, watch, membershipDiff, now),
+                counts.total,
+                counts.dark,
+                boxes(roster, fleet, watch, counts),
+                dark(fleet, watch, counts, now),
                 roster.departures().reversed().stream()
                         .limit(LISTED)
                         .map(gone -> new Departure(gone.box(), gone.at().toString(), gone.cause()))
                         .toList(),
-                moves(watch, membershipDiff, now));
+                moves(watch, counts, now));
     }
 
-    private static List<Box> boxes(Roster roster, Fleet fleet, SlotWatch watch, Census membershipDiff) {
+    private static List<Box> boxes(Roster roster, Fleet fleet, SlotWatch watch, SlotCounts counts) {
         Map<String, Integer> loads = new HashMap<>();
-        for (int slot = 0; slot < membershipDiff.hostnames.length; slot++) {
+        for (int slot = 0; slot < counts.hostnames.length; slot++) {
             Holder holder = watch.holder(slot);
             if (holder != null) {
-                loads.merge(holder.member().incarnation(), membershipDiff.hostnames[slot], Integer::sum);
+                loads.merge(holder.member().incarnation(), counts.hostnames[slot], Integer::sum);
             }
         }
         return roster.members().stream()
@@ -107,9 +107,9 @@ record Overview(
                 .toList();
     }
 
-    private static List<Dark> dark(Fleet fleet, SlotWatch watch, Census membershipDiff, long now) {
+    private static List<Dark> dark(Fleet fleet, SlotWatch watch, SlotCounts counts, long now) {
         List<Dark> dark = new ArrayList<>();
-        for (Row row : membershipDiff.longestDark) {
+        for (Row row : counts.longestDark) {
             if (Lookup.of(fleet, row.hostname()).fields().get("refused") instanceof String reason) {
                 dark.add(new Dark(
                         row.hostname(), reason, watch.darkFor(row.slot(), now).toSeconds()));
@@ -119,14 +119,13 @@ record Overview(
         return dark;
     }
 
-    private static List<Move> moves(SlotWatch watch, Census membershipDiff, long now) {
+    private static List<Move> moves(SlotWatch watch, SlotCounts counts, long now) {
         return watch.moves().stream()
-                .filter(move ->
-                        move.slot() < membershipDiff.hostnames.length && membershipDiff.hostnames[move.slot()] > 0)
+                .filter(move -> move.slot() < counts.hostnames.length && counts.hostnames[move.slot()] > 0)
                 .limit(LISTED)
                 .map(move -> new Move(
-                        membershipDiff.examples[move.slot()],
-                        membershipDiff.hostnames[move.slot()] - 1,
+                        counts.examples[move.slot()],
+                        counts.hostnames[move.slot()] - 1,
                         move.from(),
                         move.to(),
                         move.generation(),

@@ -66,7 +66,7 @@ public final class Proxy implements Handler {
     }
 
     @Override
-    public AnswerCounter tally() {
-        return metrics.tally();
+    public AnswerCounter answerCounter() {
+        return metrics.answerCounter();
     }
 }

@@ -14,7 +14,7 @@ import lamplighter.transport.http.AnswerCounter;
 /** What the proxy counts. No label names a hostname. */
 final class ProxyMetrics {
     private final Counter requests;
-    private final AnswerCounter tally;
+    private final AnswerCounter answerCounter;
     private final Counter reroutes;
     private final Counter retries;
     private final Histogram holds;
@@ -22,7 +22,7 @@ final class ProxyMetrics {
     ProxyMetrics(PrometheusRegistry registry, HeldRequests held) {
         var meters = new Meters(registry, "lamplighter_edge_");
         requests = meters.counter("requests", "Well-formed requests received.");
-        tally = new AnswerCounter(
+        answerCounter = new AnswerCounter(
                 meters.counter("refusals", "Requests refused without reaching an app.", "reason"),
                 meters.counter("failures", "Requests that this edge ended after an app may have seen them.", "status"));
         reroutes =
@@ -32,17 +32,17 @@ final class ProxyMetrics {
                 "hold", "How long each held request waited.", new double[] {0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25});
         meters.gauge("held_requests", "Requests waiting for a route.", held::count);
         for (Refusal refusal : Refusal.values()) {
-            tally.refusals().initLabelValues(refusal.text());
+            answerCounter.refusals().initLabelValues(refusal.text());
         }
-        List.of("502", "504").forEach(tally.failures()::initLabelValues);
+        List.of("502", "504").forEach(answerCounter.failures()::initLabelValues);
     }
 
     void received() {
         requests.inc();
     }
 
-    AnswerCounter tally() {
-        return tally;
+    AnswerCounter answerCounter() {
+        return answerCounter;
     }
 
     void rerouted() {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * request if nothing was written, or if a box answered with a refusal. Every other failure may have reached an app.
  */
 final class Attempt {
-    private static final int AGE_PER_PATIENCE = 16;
-    private static final Duration MOST_PATIENCE = Duration.ofMillis(500);
+    private static final int AGE_PER_DIAL_DELAY = 16;
+    private static final Duration LONGEST_DIAL_DELAY = Duration.ofMillis(500);
     /** How long the end of a chunked body is awaited, so that it can go on with its length. */
     private static final Duration GATHERING = Duration.ofMillis(50);
 
@@ -43,7 +43,7 @@ final class Attempt {
     private final Reply reply;
     private final Loop loop;
     private final Upstream upstream;
-    private final long patientUntil;
+    private final long dialAt;
     private State state = State.CONNECTING;
 
     private @Nullable Outbound outbound;
@@ -68,7 +68,7 @@ final class Attempt {
         this.loop = loop;
         this.upstream = upstream;
         long age = now - exchange.receivedAt();
-        patientUntil = upstream.isBox() ? now + Math.min(age / AGE_PER_PATIENCE, MOST_PATIENCE.toNanos()) : now;
+        dialAt = upstream.isBox() ? now + Math.min(age / AGE_PER_DIAL_DELAY, LONGEST_DIAL_DELAY.toNanos()) : now;
     }
 
     void start() {
@@ -107,8 +107,8 @@ final class Attempt {
     }
 
     /** A request that has been held can wait a little longer for a busy connection, which spares a handshake. */
-    long patienceLeft(long now) {
-        return patientUntil - now;
+    long dialDelayLeft(long now) {
+        return dialAt - now;
     }
 
     boolean mayHaveReachedApp() {

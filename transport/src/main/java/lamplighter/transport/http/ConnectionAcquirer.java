@@ -13,7 +13,7 @@ import java.util.Map;
  * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first.
  *
  * <p>If each attempt dialled for itself, the requests released after an outage would start thousands of TLS handshakes,
- * and the delay of those would start more. So attempts that are {@linkplain Attempt#patienceLeft patient} share the
+ * and the delay of those would start more. So attempts that {@linkplain Attempt#dialDelayLeft may wait} share the
  * connections that there are, and otherwise dials start two at a time and double while attempts still wait. At the
  * loop's share of descriptors, a dial takes the place of the longest idle connection, or waits its turn for one.
  *
@@ -22,7 +22,7 @@ import java.util.Map;
 final class ConnectionAcquirer {
     private static final int FIRST_DIALS = 2;
     private static final int MOST_DIALS = 16;
-    private static final int PATIENT_PER_CONNECTION = 16;
+    private static final int WAITERS_PER_CONNECTION = 16;
     /** Failed rounds of dials, with no attempt served between them, after which open connections are not waited for. */
     private static final int MOST_FAILURES = 4;
 
@@ -111,7 +111,9 @@ final class ConnectionAcquirer {
     void shareRoom() {
         sharingSoon = false;
         queue.advance();
-        for (int turns = awaitingRoom.size(); turns > 0 && !awaitingRoom.isEmpty() && makeRoom(1); turns--) {
+        for (int bandwidth = awaitingRoom.size();
+                bandwidth > 0 && !awaitingRoom.isEmpty() && makeRoom(1);
+                bandwidth--) {
             serve(awaitingRoom.removeFirst());
         }
     }
@@ -154,18 +156,18 @@ final class ConnectionAcquirer {
     }
 
     private int dialsWanted(Upstream upstream, Line line) {
-        long patience = line.waiting.isEmpty() ? 0 : line.waiting.getFirst().patienceLeft(System.nanoTime());
-        if (patience <= 0) {
+        long delay = line.waiting.isEmpty() ? 0 : line.waiting.getFirst().dialDelayLeft(System.nanoTime());
+        if (delay <= 0) {
             return line.waiting.size();
         }
         if (!line.reminded) {
             line.reminded = true;
-            loop.after(patience, () -> {
+            loop.after(delay, () -> {
                 line.reminded = false;
                 serve(upstream);
             });
         }
-        return Math.ceilDiv(line.waiting.size(), PATIENT_PER_CONNECTION) - connections.getOrDefault(upstream, 0);
+        return Math.ceilDiv(line.waiting.size(), WAITERS_PER_CONNECTION) - connections.getOrDefault(upstream, 0);
     }
 
     private void dialled(Upstream upstream, Line line, Future<Channel> dial) {

@@ -150,7 +150,7 @@ public final class Exchange {
         if (hasReachedApp()) {
             fail(status.code() < 500 ? status : BAD_GATEWAY, detail);
         } else if (open) {
-            loop.handler().tally().refused(reason);
+            loop.handler().answerCounter().refused(reason);
             answer(Answers.refusal(status, reason, detail));
         }
     }
@@ -158,7 +158,7 @@ public final class Exchange {
     /** Ends the exchange with our own error, dropping any held reply. A reply that has begun is cut off. */
     public void fail(HttpResponseStatus status, String detail) {
         if (open) {
-            loop.handler().tally().failed(status);
+            loop.handler().answerCounter().failed(status);
             answer(Answers.text(status, detail));
         }
     }
@@ -298,8 +298,8 @@ public final class Exchange {
     /** Part of a body has passed, in either direction, and more is to come. */
     void moved(int bytes) {
         unreportedBytes += bytes;
-        if (unreportedBytes >= Turns.STEP_BYTES && !awaitsTurn) {
-            awaitsTurn = loop.turns().mustPause(app, unreportedBytes, this::takeTurn);
+        if (unreportedBytes >= BandwidthScheduler.STEP_BYTES && !awaitsTurn) {
+            awaitsTurn = loop.bandwidth().mustPause(app, unreportedBytes, this::takeTurn);
             unreportedBytes = 0;
             if (awaitsTurn) {
                 updateFlow();

@@ -9,7 +9,7 @@ public interface Handler {
     /** A try at a new connection to the upstream has ended, its handshake included. */
     default void dialled(Upstream upstream, boolean connected) {}
 
-    default AnswerCounter tally() {
+    default AnswerCounter answerCounter() {
         return AnswerCounter.UNSEEN;
     }
 }

@@ -190,7 +190,7 @@ final class Inbound extends Connection {
     }
 
     private void reject(Rejection rejection) {
-        loop.handler().tally().refused(rejection.reason());
+        loop.handler().answerCounter().refused(rejection.reason());
         sayLast(Answers.refusal(rejection.status(), rejection.reason(), rejection.detail()));
     }
 

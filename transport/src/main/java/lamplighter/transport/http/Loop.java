@@ -31,7 +31,7 @@ final class Loop {
     private final EventLoop eventLoop;
     private final Shares places;
     /** A task with no delay runs once the loop has next looked at its sockets, which a plain task need not wait for. */
-    private final Turns turns = new Turns(task -> after(0, task));
+    private final BandwidthScheduler bandwidth = new BandwidthScheduler(task -> after(0, task));
 
     private final DateHeader date = new DateHeader();
     private final Limits limits;
@@ -178,8 +178,8 @@ final class Loop {
         return places;
     }
 
-    Turns turns() {
-        return turns;
+    BandwidthScheduler bandwidth() {
+        return bandwidth;
     }
 
     /** Only an edge's replies reach a client. */

@@ -95,7 +95,7 @@ public final class Relay implements AutoCloseable {
 
     /** Refuses the connection's first request unread, and closes it. On its event loop only. */
     public void turnAway(Channel channel, String reason) {
-        handler.tally().refused(reason);
+        handler.answerCounter().refused(reason);
         loopOf(channel).add(channel).turnAway(reason);
     }
 

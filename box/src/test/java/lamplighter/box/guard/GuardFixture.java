@@ -21,7 +21,7 @@ import lamplighter.box.process.RunnerSettings;
 import lamplighter.transport.net.EventLoops;
 
 /** The guard's rule over a real runner, with a test in the agent's place. The program is a shell script. */
-final class Bench implements Runner.Listener, AutoCloseable {
+final class GuardFixture implements Runner.Listener, AutoCloseable {
     final Map<Integer, String> started = new ConcurrentHashMap<>();
     final Map<Integer, String> gone = new ConcurrentHashMap<>();
 
@@ -30,7 +30,7 @@ final class Bench implements Runner.Listener, AutoCloseable {
     private final Path folder;
     private final GuardedApps apps;
 
-    Bench(Path folder, String box, RunnerSettings.Kind kind, String script) throws IOException {
+    GuardFixture(Path folder, String box, RunnerSettings.Kind kind, String script) throws IOException {
         this.folder = folder;
         Path program = Files.createTempFile(folder, "program", "");
         Files.writeString(program, "#!/bin/sh\ncd \"$FOLDER\"\n" + script);

@@ -26,7 +26,7 @@ import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
 
 /** A cluster's stored objects, for tests that inspect or damage them. */
-public final class Shelf implements AutoCloseable {
+public final class StoredObjects implements AutoCloseable {
     static final Map<String, String> KEYS = Map.of(
             "AWS_ACCESS_KEY_ID", "devkey",
             "AWS_SECRET_ACCESS_KEY", "devsecret123",
@@ -35,7 +35,7 @@ public final class Shelf implements AutoCloseable {
 
     private final Node node;
 
-    Shelf(String endpoint) {
+    StoredObjects(String endpoint) {
         var config =
                 new AwsEnvironment(KEYS).config(Location.parse(Cluster.BUCKET), URI.create(endpoint), Dialect.PLAIN);
         node = new Node(Role.CLI, "test", config, Clock.systemUTC());

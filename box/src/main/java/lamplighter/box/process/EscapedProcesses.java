@@ -22,8 +22,8 @@ import lamplighter.box.process.Linux.Signal;
  * <p>Descent is the one tie that a process cannot cut, since the guard adopts its apps' orphans. It is not enough by
  * itself: it does not say whose an orphan is, and it ends with the guard.
  */
-final class Strays {
-    private static final System.Logger LOG = System.getLogger(Strays.class.getName());
+final class EscapedProcesses {
+    private static final System.Logger LOG = System.getLogger(EscapedProcesses.class.getName());
     private static final int SELF = (int) ProcessHandle.current().pid();
 
     /** The kernel gives orphans to the main thread, on which the JVM starts no process of its own. */
@@ -44,7 +44,7 @@ final class Strays {
      */
     record Findings(List<Integer> enclosed, boolean noneAtLarge) {}
 
-    Strays(Enclosure enclosure, Map<Integer, Integer> runsByFirstProcess) {
+    EscapedProcesses(Enclosure enclosure, Map<Integer, Integer> runsByFirstProcess) {
         this.enclosure = enclosure;
         this.runsByFirstProcess = runsByFirstProcess;
     }
@@ -81,7 +81,7 @@ final class Strays {
         return new Findings(enclosed, noneAtLarge);
     }
 
-    /** Returns whether the process was a stray. */
+    /** Returns whether the process had escaped. */
     private boolean recapture(int pid) {
         try (var process = linux.open(pid).orElse(null)) {
             List<ProcessStat> line = process == null ? List.of() : ancestry(pid);

@@ -9,9 +9,9 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class TurnsTest {
+class BandwidthSchedulerTest {
     private final Queue<Runnable> afterPass = new ArrayDeque<>();
-    private final Turns turns = new Turns(afterPass::add);
+    private final BandwidthScheduler bandwidth = new BandwidthScheduler(afterPass::add);
 
     /** A download that always has more to read, and is read up to 16 times in a pass, as Netty does. */
     private final class Download {
@@ -26,7 +26,7 @@ class TurnsTest {
         void pass() {
             for (int i = 0; i < 16 && !paused; i++) {
                 reads++;
-                paused = turns.mustPause(app, 64 * 1024, () -> paused = false);
+                paused = bandwidth.mustPause(app, 64 * 1024, () -> paused = false);
             }
         }
     }

@@ -41,7 +41,7 @@ import lamplighter.transport.net.EventLoops;
  * One slot of on-demand apps, with the test as edge, protocol and guard. A run answers with its id, except on paths
  * under {@code /poll} and {@code /events}, which it keeps open until the test finishes them.
  */
-final class AppBench implements Launcher, AutoCloseable {
+final class AppFixture implements Launcher, AutoCloseable {
     static final Duration LONG = Duration.ofHours(1);
 
     final FakeTenure tenure = new FakeTenure();
@@ -128,7 +128,7 @@ final class AppBench implements Launcher, AutoCloseable {
         }
     }
 
-    AppBench open() throws IOException {
+    AppFixture open() throws IOException {
         var metrics = new AppMetrics(new PrometheusRegistry());
         var host = new OnDemandApp.Host(
                 this,

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * quantum. Its transfers that go beyond that stop reading, and start again a few at a time. So a thousand downloads of
  * one app delay a neighbour no more than a few would, and an app that is alone still gets everything.
  */
-final class Turns {
+final class BandwidthScheduler {
     private static final int QUANTUM_BYTES = 512 * 1024;
     /** A transfer reports in steps of this size. Smaller ones never do: they are bounded by their number. */
     static final int STEP_BYTES = 64 * 1024;
@@ -27,7 +27,7 @@ final class Turns {
     private final Consumer<Runnable> afterThisPass;
     private final Map<String, Account> byApp = new HashMap<>();
 
-    Turns(Consumer<Runnable> afterThisPass) {
+    BandwidthScheduler(Consumer<Runnable> afterThisPass) {
         this.afterThisPass = afterThisPass;
     }
 
