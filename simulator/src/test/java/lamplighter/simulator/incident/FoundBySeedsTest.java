@@ -137,7 +137,7 @@ class FoundBySeedsTest extends Incident {
         IncarnationHistory life = lifeOf(dead);
         dead.powerOff();
         fleet.store().goAway(seconds(60), false);
-        runFor(63);
+        runFor(62.5);
 
         wardens().forEach(Machine::powerOff);
 

@@ -54,13 +54,13 @@ class StormsTest extends Incident {
     }
 
     @Test
-    void heirsThatDieInTurnCostLessThanALeaseEach() {
+    void heirsThatDieInTurnDoNotEachCostALease() {
         open(12, 0, 1, lease(20));
         BoxMachine dead = owner();
         IncarnationHistory life = lifeOf(dead);
         var heirsKilled = new AtomicInteger();
         for (BoxMachine box : allBut(dead)) {
-            box.process().trap(point -> point.startsWith("put apps/") && heirsKilled.get() < 4, () -> {
+            box.process().trap(point -> point.startsWith("put apps/") && heirsKilled.get() < 8, () -> {
                 heirsKilled.incrementAndGet();
                 box.powerOff();
             });
@@ -69,7 +69,7 @@ class StormsTest extends Incident {
 
         runUntilShopLeaves(dead);
 
-        assertThat(heirsKilled).hasValue(4);
+        assertThat(heirsKilled).hasValue(8);
         assertThat(secondsSince(life.lastBeatAt())).isLessThan(60);
     }
 
