@@ -32,7 +32,9 @@ From the simulator: 600 boxes, three edges and 16,384 slots, cut from every edge
 | 20 single boxes, three runs as the code changed | 2.3 to 2.4 s | 2.8, 4.5 and 3.1 s | 5.8 s | 3 s |
 | 10 single boxes among 3,000, eight edges | 2.4 s | 4.2 s | 4.2 s | 3 s |
 | A pool of 200 | 8.8 s | 13.3 s | 14.7 s | 10 s |
-| A pool of 1,000 among 3,000 | | over 25 s | | 18 s |
+| A pool of 1,000 among 3,000 | | over 23 s: 298 slots had moved when the run ended | | 18 s |
+| With 8,192 slots and a 7.2 s lease (6df9c19): 20 single boxes | 2.4 s | 3.8 s | 4.0 s | 3 s |
+| The same: a pool of 200 | 5.0 s | 7.3 s | 8.5 s | 10 s |
 
 One box's time is 1.0 s until the report, 0.3 s until the box has read it, 0.5 s until the roster names heirs, 0.5 s until the box has
 read that and released, and the claim. A stalled call in any step adds to it. Releasing before heirs are named would save about a second.
