@@ -1,5 +1,5 @@
 /*
- * Landmarks: a warden that never watched a beat dates it by the roster's revisions (rule 6).
+ * A warden that never watched a beat dates it by the roster's revisions (rule 6).
  *
  * lease.pml lets the warden count from the instant at which a beat landed. All that its argument needs is an instant no
  * earlier than the beat was sent. This model checks that the dated instant is one too: when the warden finds the lease
@@ -40,17 +40,17 @@ typedef Read {
 }
 Read boxRead, wardenRead;
 
-/* The box's landmark, and its beat. A beat may name several, but each is judged alone. */
-byte landmark, current;
+/* The revision that the box last read, and its beat. A beat may name several, but each is judged alone. */
+byte boxRevision, current;
 byte sentAt = NEVER;
 byte bearingRevision, bearingAfter;
 
-/* The warden's landmarks: when it first saw each revision. */
+/* When the warden first saw each revision. */
 byte seen[REVISIONS + 1] = NEVER;
 
 hidden byte r;
 
-/* Landmarks.writtenBy */
+/* RevisionClock.writtenBy */
 #ifndef WITHOUT_A_LATER_REVISION
 #define DATES(known) (bearingRevision < known)
 #else
@@ -101,7 +101,7 @@ active proctype Box() {
     :: d_step {
         boxRead.shows > 0;
         printf("box sees revision %d\n", boxRead.shows);
-        landmark = boxRead.shows;
+        boxRevision = boxRead.shows;
 #ifndef WITHOUT_BEARING_FROM_THE_READS_START
         current = boxRead.began;
 #else
@@ -111,11 +111,11 @@ active proctype Box() {
         boxRead.shows = 0
     }
     :: d_step {
-        sentAt == NEVER && landmark > 0 && boxRead.began == NEVER;
+        sentAt == NEVER && boxRevision > 0 && boxRead.began == NEVER;
         sentAt = boxNow;
-        bearingRevision = landmark;
+        bearingRevision = boxRevision;
         bearingAfter = boxNow - current;
-        landmark = 0;
+        boxRevision = 0;
         current = 0;
         printf("box sends a beat, %d after a read of revision %d\n", bearingAfter, bearingRevision)
     }
@@ -127,7 +127,7 @@ active proctype Warden() {
     :: d_step {
         wardenRead.began == NEVER;
         printf("warden begins a read\n");
-#ifndef WITHOUT_LANDMARK_FROM_THE_REPLY
+#ifndef WITHOUT_REVISION_FROM_THE_REPLY
         wardenRead.began = 0
 #else
         wardenRead.began = now
@@ -136,7 +136,7 @@ active proctype Warden() {
     :: d_step {
         wardenRead.shows > 0;
         printf("warden sees revision %d\n", wardenRead.shows);
-#ifndef WITHOUT_LANDMARK_FROM_THE_REPLY
+#ifndef WITHOUT_REVISION_FROM_THE_REPLY
         wardenRead.began = now;
 #endif
         seen[wardenRead.shows] = (seen[wardenRead.shows] == NEVER -> wardenRead.began : seen[wardenRead.shows]);

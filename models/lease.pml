@@ -38,7 +38,7 @@ typedef Beat {
     byte left                    /* of that lease, by the box's clock */
 }
 
-/* The box: Heart and Vouching. */
+/* The box: BeatWriter and Vouching. */
 Beat acknowledged;
 Beat unsettled[UNSETTLED];
 byte sent;                       /* how many of those are in use */
@@ -89,7 +89,7 @@ hidden byte i, t, serves;
 #define ACKNOWLEDGED_TERM_BINDS (acknowledged.term == current)
 #endif
 
-/* Heart.allowsUntil, as Lease.isRunning reads it. */
+/* BeatWriter.allowsUntil, as Lease.isRunning reads it. */
 inline obey(beat, leaseBinds, termBinds) {
     serves = serves && (!leaseBinds || beat.left > 0) && (!termBinds || beat.term == NONE || vouched[beat.term] > 0)
 }
@@ -137,7 +137,7 @@ inline send(stated, named) {
     sent++
 }
 
-/* Heart.landed, after the reply or a read. Either may come long after the seal. */
+/* BeatWriter.landed, after the reply or a read. Either may come long after the seal. */
 inline settle() {
     printf("box learns that beat %d landed\n", landed);
     acknowledged.term = unsettled[landed - 1].term;
@@ -260,7 +260,7 @@ inline store(beat) {
     newVersion()
 }
 
-/* Beat.evicted keeps the lease and the term, and Sighting.bars carries the watch over. */
+/* Beat.evicted keeps the lease and the term, and ObservedBeat.bars carries the watch over. */
 inline evict() {
     printf("an eviction lands\n");
     state = EVICTED;
@@ -303,7 +303,7 @@ active proctype Bucket() {
 #define WITHDRAWN_FROM (storedTerm != NONE && withdrawalSent[1])
 #endif
 
-/* Sealer.review and Silence.outlasts */
+/* Sealer.review and BeatAge.outlasts */
 #if defined(WITHOUT_WATCH)
 #define OUTLASTED true
 #elif defined(WITHOUT_WAITING_FOR_WITHDRAWAL)
