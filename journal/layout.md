@@ -9,7 +9,7 @@ boxes; with 3,000, their beats would leave less of the budget still.
 ## Options
 
 Both built layouts are the same code. The catalog deals app number *n* to slot *n* mod *limit*, so a limit above the number of
-apps is the brief's object per app. That was the default up to 5232892, the [baseline](baseline.md); cd51c02 changed it.
+apps gives each app an object of its own. That was the default up to 5232892, the [baseline](baseline.md); cd51c02 changed it.
 It remains as `init --slots`, since it is only a number.
 
 Simulated at the reference size, one seed each, at 6257cc4:

@@ -39,7 +39,7 @@ We built the third (`RevisionClock`). It rests on elapsed time and the order of 
 10 of 6,000 seeds failed at first:
 
 - Two were early seals, both after a step of the store's clock. In one, a box's clock had stood still, so it understated its
-  delay. In the other a rollback had issued a revision twice. A landmark now counts only if the store's clock has kept pace since, and
+  delay. In the other a rollback had issued a revision twice. A revision now counts only if the store's clock has kept pace since, and
   `recover` clears them.
 - Most were joiners that died before an outage, and were admitted after it. A stale joiner is no longer admitted.
 - The rest were boxes that had been away since long before the death. They cannot know, and for them the allowance stays.

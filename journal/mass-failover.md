@@ -55,7 +55,7 @@ not limit bandwidth.
 
 ## A whole fleet restarts in a brown-out
 
-Reference seed 8500058 missed promise 6. Its storm sets a 2 s lease, sends SIGTERM to all 600 boxes within about 10 s, and browns the bucket
+Reference seed 8500058 missed the 60 s deadline. Its storm sets a 2 s lease, sends SIGTERM to all 600 boxes within about 10 s, and browns the bucket
 out twice. The seed has had another storm since the fault `WILDCARD` was added, so these runs use the fault list from before it.
 
 It was no livelock. The fleet made orphans faster than the bucket could rebind them.
@@ -95,7 +95,7 @@ orphans in that run. Spreading that limit from 70 s on was worse. A 2 s lease as
 
 ## A short lease in a brown-out
 
-Reference seed 17200059 at 004500b missed promise 6. Its storm sets a 2 s lease, stops every box during the first import, and browns the bucket out
+Reference seed 17200059 at 004500b missed the 60 s deadline. Its storm sets a 2 s lease, stops every box during the first import, and browns the bucket out
 for 96 s. The last slots were first claimed over 80 s after they were opened.
 
 **A wrong guess.** Orphans seemed to pass from one leaving heir to the next, so a box was made to finish its claims before it drained. The seed

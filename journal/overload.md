@@ -37,7 +37,7 @@ in an outage instead of about 18.
 
 ## The last box in a brown-out
 
-Reference seeds 8500063 and 8500079 missed promise 5, though the roster was on time. Claims and releases filled a browned-out bucket, which
+Reference seeds 8500063 and 8500079 missed the 45 s deadline, though the roster was on time. Claims and releases filled a browned-out bucket, which
 then refused about half of all requests at random. One box of 600 was refused nine times running, and by then waited 2 s between tries. After
 a long outage, the seals also come only 10 to 15 s after the return, which a poll every 6.7 s cannot follow.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 By the yearly score, bucket outages are 77% of all dark time, and one outage of an hour outweighs everything else. A longer lease only moves
-the limit, since promise 6 caps it at 20 s.
+the limit, since the 60 s deadline caps it at 20 s.
 
 Serving past the lease breaks the one fact that every seal rests on: that a beat which has stood for its lease belongs to a box that has stopped.
 So some other proof is needed, and there must be an answer for when it cannot be had.

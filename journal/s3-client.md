@@ -4,7 +4,7 @@ Three outside runs of 0.3.0 each got a healthy box sealed, or a command failed, 
 
 ## Credentials on a slow clock
 
-The SDK renews a role one to five minutes before it expires, by the machine's clock. The brief's clocks are ten minutes off, so a
+The SDK renews a role one to five minutes before it expires, by the machine's clock. Nodes' clocks may be ten minutes off, so a
 slow box signs with dead credentials for five minutes or more, and is sealed after eight seconds of that. Asking the provider again
 after a rejection, as 0.3.0 did, only returned its cache.
 

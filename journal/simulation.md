@@ -88,9 +88,9 @@ It now skips the steps that only served a read.
 - At ba3b8eb, seed 8380482 of 100,000 failed `CommitsKept`. The disk was emptied, and a box slept through `recover` with its clock stopped. On a store
   whose `If-Match` creates, it wrote its binding again and confirmed a commit. The app was later added anew, in another slot.
   [Sleeping through a recovery](sleeping-through-recovery.md) has the fix.
-- At ba3b8eb, reference seeds 8500063 and 8500079 of 102 missed promise 5 in a brown-out after an outage. The roster was on time, by 10 s, and one
+- At ba3b8eb, reference seeds 8500063 and 8500079 of 102 missed the 45 s deadline in a brown-out after an outage. The roster was on time, by 10 s, and one
   box's polls were late. [Overload](overload.md#the-last-box-in-a-brown-out) has what narrowed the gap, and what is left of it.
-- At 544416e, seed 9326896 of 100,000 missed promise 5: a lone survivor restarted, was cut off for 27 s, and had to watch a 20 s lease. 105 reference seeds passed.
+- At 544416e, seed 9326896 of 100,000 missed the 45 s deadline: a lone survivor restarted, was cut off for 27 s, and had to watch a 20 s lease. 105 reference seeds passed.
   An agent that never had a roster cannot date a beat, so the checker asked too much. Its first replacement was rejected in review, because it passed a planted
   2.5 s delay at start. The allowance now needs under 0.75 s in touch, or 3 s after a cut.
 - At 1d9d58f, seed 13016523 of 60,000 failed `CommitsKept`: see [the stamp was not enough](sleeping-through-recovery.md#the-stamp-was-not-enough).
@@ -99,11 +99,11 @@ It now skips the steps that only served a read.
 
   | commit | first seed | failed | cause |
   |---|---|---|---|
-  | c415e5e | 15200001 | 15200029, promise 6 | Three deploys at once. [Exits now queue](mass-failover.md). |
+  | c415e5e | 15200001 | 15200029, the 60 s deadline | Three deploys at once. [Exits now queue](mass-failover.md). |
   | 5852315 | The same | None | |
-  | 004500b | 17200001 | 17200059, promise 6 | [A 2 s lease in a brown-out](mass-failover.md#a-short-lease-in-a-brown-out), since mended |
-  | 0c702a7 | 18200001 | 18200050, promise 6 | A brown-out from before the first placement, on a store whose tags force a read before each claim. The fleet claimed 325 slots a second, and had claimed 99% at the deadline. Holding each heir to one claim under way, for promise 5's sake, probably costs the margin. Not mended. |
-  | | | 18200099, promise 5 | Every box was told to stop during a 47 s outage, which ended in a brown-out. One box had not learnt of a seal 11 s after it. Not traced further. |
+  | 004500b | 17200001 | 17200059, the 60 s deadline | [A 2 s lease in a brown-out](mass-failover.md#a-short-lease-in-a-brown-out), since mended |
+  | 0c702a7 | 18200001 | 18200050, the 60 s deadline | A brown-out from before the first placement, on a store whose tags force a read before each claim. The fleet claimed 325 slots a second, and had claimed 99% at the deadline. Holding each heir to one claim under way, for the 45 s deadline's sake, probably costs the margin. Not mended. |
+  | | | 18200099, the 45 s deadline | Every box was told to stop during a 47 s outage, which ended in a brown-out. One box had not learnt of a seal 11 s after it. Not traced further. |
 
 - Of four seeds at the reference size, one missed 60 s, after five losses of a pool in 55 s and a throttle.
 - After 50,000 box names, at five a second, the bucket held the six live beats. One orphan took 62 s on the way.

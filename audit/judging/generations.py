@@ -1,4 +1,4 @@
-"""Promise 2: generations only rise."""
+"""Promise 1: generations only rise."""
 
 import itertools
 

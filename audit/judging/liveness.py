@@ -1,4 +1,4 @@
-"""Promises 4 to 6: who is declared dead, how soon, and how soon its hostnames are served again."""
+"""Promises 3 and 4: who is declared dead, how soon, and how soon its hostnames are served again."""
 
 import itertools
 import math

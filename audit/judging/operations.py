@@ -1,4 +1,4 @@
-"""Promise 8, and what the commands and the nodes' lifecycles promise."""
+"""That an outage moves nothing, and what the commands and the nodes' lifecycles promise."""
 
 import math
 import signal

@@ -1,4 +1,4 @@
-"""Promises 7 and 9: a request goes to the bound incarnation or is refused with a reason."""
+"""Promise 4, also under damage: a request goes to the bound incarnation or is refused with a reason."""
 
 from audit.entries import Activity, Environment, Lookup, Request
 from audit.judging.catalog import wildcard_over

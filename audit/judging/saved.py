@@ -1,4 +1,4 @@
-"""Promise 3: saved stays saved. Only `apps delete` and a restore from backup may lose anything."""
+"""Promise 2: saved stays saved. Only `apps delete` and a restore from backup may lose anything."""
 
 import bisect
 import math
