@@ -135,8 +135,10 @@ public final class Trial {
         var kinds = new ArrayList<>(Fault.ALL);
         // Between damage and recovery little is promised, so most runs do without. A fleet that rides out outages is
         // recovered only on the operator's word that no site is cut off, which random faults would make untrue.
-        if (random.chance(0.7) || fleet.spec().settings().rideOut()) {
-            kinds.removeIf(kind -> kind instanceof Damage || kind == OperatorAct.NEEDLESS_RECOVER);
+        boolean undamaged = random.chance(0.7);
+        if (undamaged || fleet.spec().settings().rideOut()) {
+            kinds.removeIf(kind -> kind == OperatorAct.NEEDLESS_RECOVER
+                    || (kind instanceof Damage && (undamaged || kind != Damage.BEAT_HARMED_AGAIN)));
         }
         return random.someOf(kinds, random.oneOf(List.of(2, 4, 8, 16, kinds.size())));
     }

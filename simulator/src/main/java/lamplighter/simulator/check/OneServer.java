@@ -79,10 +79,17 @@ final class OneServer extends Checker {
                 binding != null && history.ownerIn(binding) == life && binding.generation() == route.generation();
         if (bound && !history.isDamaged()) {
             forbidBesideUnconfirmed(life, route.slot());
-        } else if (!bound && !isExcused(agent) && (life == null || !life.isUnconfirmed())) {
+        } else if (!bound && !isExcused(agent) && !ridesOn(life, route.slot())) {
             throw broken("%s admitted a request for slot %d at generation %d, but the bucket has %s"
                     .formatted(life, route.slot(), route.generation(), binding));
         }
+    }
+
+    /** Only a slot that was taken from it after its seal. One that it released stays shut. */
+    private boolean ridesOn(@Nullable IncarnationHistory life, int slot) {
+        return life != null
+                && life.isUnconfirmed()
+                && lostUnconfirmed.getOrDefault(slot, List.of()).contains(life);
     }
 
     private void forbidBesideUnconfirmed(@Nullable IncarnationHistory heir, int slot) {
@@ -99,7 +106,7 @@ final class OneServer extends Checker {
             int slot = tenure.slot();
             if (slot < past.lives.length
                     && tenure.generation() <= past.generations[slot]
-                    && !past.lives[slot].isUnconfirmed()
+                    && !ridesOn(past.lives[slot], slot)
                     && !past.lives[slot].isDeceived()) {
                 throw broken("%s %s slot %d at generation %d, which it no longer holds"
                         .formatted(past.lives[slot], what, slot, tenure.generation()));

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.roster.Member;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.ObjectTable;
@@ -61,13 +63,22 @@ public enum Damage implements Fault {
             case BEAT_HARMED_AGAIN -> {
                 BoxMachine box = schedule.box();
                 repeat(schedule, () -> {
-                    harm(schedule, Beat.key(box.name()), schedule.random.chance(0.7));
+                    if (!(schedule.fleet.spec().settings().rideOut() && isSealedMember(schedule, box))) {
+                        harm(schedule, Beat.key(box.name()), schedule.random.chance(0.7));
+                    }
                     if (schedule.random.nextBoolean()) {
                         box.uplink().cut(schedule.spell(1, 30));
                     }
                 });
             }
         }
+    }
+
+    /** The loss of such a seal may call for {@code recover}, which a fleet that rides out outages would refuse. */
+    private static boolean isSealedMember(FaultSchedule schedule, BoxMachine box) {
+        Member member = schedule.history.roster().named(box.name());
+        IncarnationHistory life = member == null ? null : schedule.history.life(member.incarnation());
+        return life != null && life.isSealed();
     }
 
     private static void repeat(FaultSchedule schedule, Runnable step) {

@@ -36,9 +36,13 @@ class TombstoneCollectorTest {
     }
 
     @Test
-    void unusedSlotsGetNoObject() {
+    void unusedSlotsGetNoObjectNotEvenInALaterRecovery() {
         desk = new Desk(1, 100);
         forgetAHostnameThatHasOftenMoved();
+        assertThat(desk.bench.keys(Binding.PREFIX)).hasSize(1);
+
+        desk.recover();
+
         assertThat(desk.bench.keys(Binding.PREFIX)).hasSize(1);
     }
 
