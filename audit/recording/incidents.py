@@ -18,6 +18,8 @@ UNREACHABLE_S = 12
 # Past the longest lease, the seal and the heirs' claims.
 SPLIT_S = 40
 AFTER_SPLIT_S = 8
+MOVED_AFTER_S = 27
+MOVED = "split.test"
 BROKEN_S = 15
 
 
@@ -83,10 +85,14 @@ class Incidents:
             await self._faults.cut_edges(box, UNREACHABLE_S)
 
     async def split(self) -> None:
-        """A box and every edge lose the bucket and the other boxes, and keep each other. A new edge serves the rest."""
+        """A box and every edge lose the bucket and the other boxes, and keep each other. A new edge serves the rest.
+
+        Once the box is sealed, an operator gives one of its hostnames to another app.
+        """
         box, held = await self._victim()
         inside, outsider = self._fleet.edges, self._fleet.outsider
-        async with self._load.aimed_at(list(held), REQUESTS_PER_S):
+        await self._console.insist("hosts", "add", MOVED, "--app", next(iter(held.values())))
+        async with self._load.aimed_at(list(held), REQUESTS_PER_S), self._load.aimed_at([MOVED], REQUESTS_PER_S / 4):
             await asyncio.sleep(2)
             with ExitStack() as cuts:
                 cuts.enter_context(self._faults.noted("split", box.node))
@@ -98,13 +104,20 @@ class Incidents:
                 for edge in inside:
                     cuts.enter_context(self._faults.noted("cut-bucket", edge.node))
                     cuts.enter_context(edge.bucket.cut())
+                move = asyncio.create_task(self._move_later())
                 await outsider.node.start()
                 with self._load.through([*inside, outsider, outsider]):
                     await asyncio.sleep(SPLIT_S)
             with self._load.through([*inside, outsider]):
+                await move
                 await asyncio.sleep(AFTER_SPLIT_S)
         await self._load.finish()
         await self._faults.stop(outsider.node)
+
+    async def _move_later(self) -> None:
+        await asyncio.sleep(MOVED_AFTER_S)
+        await self._console.insist("hosts", "add", MOVED, "--app", "after-the-split", "--replace")
+        await self._console.insist("apps", "show", "after-the-split", "--json")
 
     async def _victim(self) -> tuple[Box, dict[str, str]]:
         """Picks among the boxes that hold a fair share, once the faults before have had time to pass."""
