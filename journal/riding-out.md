@@ -46,6 +46,7 @@ beat collected, and then beat again under a new term, while the roster waits on 
 |---|---|---|
 | The first drill on real processes | After a 46 s outage, 411 of 600 hostnames moved. "My lease runs and my reads hang" had always meant a sick box, so every rider called itself unwell. The hour-long simulated incident had passed, because its one hostname happened to stay. | Asking whether the lease runs *on beats*. The incident now counts changes of state. |
 | A campaign, one seed in thousands | A binding named only one owner to wait for. That was safe, by an argument about the order of epochs, and the checker did not accept it. | A list, which needs no argument. |
+| Another, 3 seeds in 10,000 | An operator gave a hostname to another app while an unconfirmed box still served it under the old one. Orders took "its owner has left" for "has stopped". | Orders wait for unconfirmed owners, as heirs do. |
 | A review by someone else | Two copies ran. A beat went back to an older version while its box rode; the warden revoked that version's term, which was long closed, and took the answer for proof. | A beat that went back proves nothing, like a lost one. |
 
 ## What is left

@@ -62,7 +62,7 @@ public final class Orders {
                 Binding binding = requireNonNull(bindings.get(slot));
                 boolean carriedOut = isCarriedOut(order, binding);
                 last.put(slot, carriedOut ? binding.generation() - 1 : binding.generation());
-                if (!carriedOut) {
+                if (!carriedOut || !binding.awaits().isEmpty()) {
                     waiting.put(slot, order);
                 }
             });
@@ -76,7 +76,7 @@ public final class Orders {
         numbers.forEach(slot -> orders.put(slot, order));
         return place(orders).thenCompose(bindings -> {
             bindings.forEach((slot, binding) -> {
-                if (isCarriedOut(order, binding)) {
+                if (isCarriedOut(order, binding) && binding.awaits().isEmpty()) {
                     orders.remove(slot);
                 }
             });
@@ -110,7 +110,7 @@ public final class Orders {
         var waiting = new TreeMap<>(orders);
         return session.await(
                 ORDER_LIMIT,
-                () -> "the owner of slot %d has not answered within %d s; see 'lamplighter boxes', and try again"
+                () -> "the owner of slot %d has not answered within %d s; see 'lamplighter status', and try again"
                         .formatted(waiting.firstKey(), ORDER_LIMIT.toSeconds()),
                 () -> waiting.isEmpty()
                         ? completedFuture(true)
@@ -129,10 +129,13 @@ public final class Orders {
                 "",
                 Progress.NONE,
                 slot -> slots.read(slot).thenAccept(stored -> {
-                    Owner owner = stored.binding().owner();
-                    if (owner == null
-                            || roster.hasLeft(owner)
-                            || isCarriedOut(requireNonNull(waiting.get(slot)), stored.binding())) {
+                    Binding binding = stored.binding();
+                    Owner owner = binding.owner();
+                    // A box that rides out an outage, cut off with its witnesses, hears of no order.
+                    if (binding.awaits().stream().allMatch(roster::knowsStopped)
+                            && (owner == null
+                                    || roster.knowsStopped(owner)
+                                    || isCarriedOut(requireNonNull(waiting.get(slot)), binding))) {
                         waiting.remove(slot);
                     }
                 }));

@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import lamplighter.protocol.operator.hosts.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -131,6 +132,23 @@ class RideOutTest extends Incident {
 
         runUntil(() -> history.roster().unconfirmed().isEmpty());
         everythingIsServed();
+    }
+
+    @Test
+    void aHostnameIsNotGivenToAnotherAppWhileACutOffBoxMayStillServeIt() {
+        BoxMachine box = openRiding();
+        String app = history.catalog().row(SHOP).app();
+        splitOff(box, seconds(100));
+        runUntilShopLeaves(box);
+
+        var replace = fleet.operator().add(List.of(new Assignment(SHOP, "another-app")), true);
+        runFor(30);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(history.catalog().row(SHOP).app()).isEqualTo(app);
+
+        complete(replace);
+        everythingIsServed();
+        assertThat(history.catalog().row(SHOP).app()).isEqualTo("another-app");
     }
 
     @Test
