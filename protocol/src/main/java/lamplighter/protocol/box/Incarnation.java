@@ -27,7 +27,6 @@ import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
-import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.warden.WardenRole;
 import lamplighter.protocol.witness.ShortLease;
 import lamplighter.protocol.witness.Vouching;
@@ -60,12 +59,12 @@ final class Incarnation {
     private final Scheduler agentsThread;
     private final Profile profile;
     private final String id;
-
     private final RosterFollower follower;
     private final Apps apps;
     private final Agent agent;
     private final BeatComposer composer;
     private final BeatWriter beatWriter;
+    private final LeaseKeeper keeper;
     private final Lease lease;
     private final Reachability reachability;
     private final Condition condition;
@@ -75,7 +74,6 @@ final class Incarnation {
     private Roster known;
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
-    private @Nullable LocalTick lapsedAt;
 
     private Scheduler.Timer settled = Scheduler.Timer.NONE;
 
@@ -92,21 +90,29 @@ final class Incarnation {
         context = scope.context();
         agentsThread = outer.scheduler();
         this.profile = profile;
-
         this.follower = follower;
         this.apps = apps;
         this.agent = agent;
         id = context.uniqueId();
-
         known = follower.roster();
 
         beatWriter = new BeatWriter(context, profile.box(), id, vacancy.tag(), new ForBeatWriter());
-        lease = new Lease(context, new ForLease());
+        edgeSessions = new EdgeSessions(scope, id, new ForEdgeSessions());
+        keeper = new LeaseKeeper(
+                scope,
+                id,
+                follower,
+                beatWriter,
+                edgeSessions,
+                warden.withdrawals(),
+                shortLease,
+                apps,
+                this::leaseConfirmed);
+        lease = keeper.lease;
+        vouching = keeper.vouching;
         composer = new BeatComposer(context, id, profile, vacancy, follower, lease);
         reachability = new Reachability(context, beatWriter, lease, follower);
         condition = new Condition(context, vacancy.strikes());
-        edgeSessions = new EdgeSessions(scope, id, new ForEdgeSessions());
-        vouching = new Vouching(context, shortLease, new ForVouching());
         this.warden = warden;
     }
 
@@ -136,7 +142,7 @@ final class Incarnation {
     }
 
     boolean hasLapsedFor(Duration span) {
-        return lapsedAt != null && context.elapsed(lapsedAt, span);
+        return keeper.hasLapsedFor(span);
     }
 
     LinkListener<ToBox> accept(Link<ToEdge> link) {
@@ -222,13 +228,9 @@ final class Incarnation {
                 : agent.complaint();
     }
 
-    private void updateLease() {
-        if (self != null) {
-            if (lease.runsOnBeats()) {
-                vouching.leaseRuns();
-            }
-            lease.update(vouching.allowsUntil(beatWriter.allowsUntil()), vouching.ridesUntil());
-        }
+    private void leaseConfirmed() {
+        reachability.leaseBegan();
+        requireNonNull(holdings).resume();
     }
 
     private final class ForBeatWriter implements BeatWriter.Body {
@@ -254,7 +256,9 @@ final class Incarnation {
 
         @Override
         public void termsChanged() {
-            updateLease();
+            if (self != null) {
+                keeper.update();
+            }
         }
 
         @Override
@@ -265,54 +269,6 @@ final class Incarnation {
         @Override
         public void wentBack(String evidence) {
             follower.distrust(evidence);
-        }
-    }
-
-    private final class ForLease implements Lease.Holder {
-        @Override
-        public void confirmMembership(Runnable confirmed) {
-            // A roster without us, or damage, ends the incarnation before this callback could run.
-            follower.refreshAtOnce(scope.whileOpen(confirmed));
-        }
-
-        @Override
-        public void extended(LocalTick until) {
-            apps.leaseExtended(id, until);
-            edgeSessions.leaseChanged();
-        }
-
-        @Override
-        public void confirmed() {
-            vouching.leaseRuns();
-            reachability.leaseBegan();
-            requireNonNull(holdings).resume();
-        }
-
-        @Override
-        public void began() {
-            if (lapsedAt != null) {
-                context.report(
-                        Event.RESUMED,
-                        "serving again after a lapse of %s, with every binding kept"
-                                .formatted(Spans.text(context.now().since(lapsedAt))));
-                apps.thaw();
-            }
-            lapsedAt = null;
-            edgeSessions.tellAll();
-        }
-
-        @Override
-        public void lapsed() {
-            lapsedAt = context.now();
-            apps.freeze();
-            edgeSessions.tellAll();
-            context.report(
-                    Event.LAPSED,
-                    "the lease lapsed, and the apps are frozen: "
-                            + (context.now().isBefore(beatWriter.allowsUntil().minus(Lease.STOP_MARGIN))
-                                    ? "its witnesses' vouches were late"
-                                    : beatWriter.trouble()));
-            warden.withdrawals().disturbed();
         }
     }
 
@@ -384,38 +340,6 @@ final class Incarnation {
                 case ToBox.Silent silent -> warden.reportedSilent(edge, silent.box());
                 case ToBox.Hello _ -> {}
             }
-        }
-    }
-
-    private final class ForVouching implements Vouching.Host {
-        @Override
-        public List<ToBox.Hello> edges() {
-            return edgeSessions.edges();
-        }
-
-        @Override
-        public void send(String edge, ToEdge message) {
-            edgeSessions.send(edge, message);
-        }
-
-        @Override
-        public void quorumLost() {
-            warden.withdrawals().disturbed();
-        }
-
-        @Override
-        public LocalTick promised() {
-            return lease.promised();
-        }
-
-        @Override
-        public void vouched() {
-            updateLease();
-        }
-
-        @Override
-        public void beatSoon() {
-            beatWriter.beatSoon();
         }
     }
 }

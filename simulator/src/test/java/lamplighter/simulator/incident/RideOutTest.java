@@ -2,12 +2,12 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import lamplighter.protocol.operator.hosts.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;

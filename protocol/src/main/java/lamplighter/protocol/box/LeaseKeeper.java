@@ -1,0 +1,150 @@
+package lamplighter.protocol.box;
+
+import java.time.Duration;
+import java.util.List;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.Scope;
+import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.membership.BeatWriter;
+import lamplighter.protocol.membership.Lease;
+import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
+import lamplighter.protocol.witness.ShortLease;
+import lamplighter.protocol.witness.Vouching;
+import lamplighter.protocol.witness.Withdrawals;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds an incarnation's lease with what its beats and its witnesses allow, and tells the apps and the edges of each change. */
+final class LeaseKeeper {
+    final Lease lease;
+    final Vouching vouching;
+    private final Scope scope;
+    private final Context context;
+    private final String incarnation;
+    private final RosterFollower follower;
+    private final BeatWriter beatWriter;
+    private final EdgeSessions edgeSessions;
+    private final Withdrawals withdrawals;
+    private final Apps apps;
+    private final Runnable onConfirmed;
+    private @Nullable LocalTick lapsedAt;
+
+    /** @param onConfirmed runs whenever the lease begins to run on beats */
+    LeaseKeeper(
+            Scope scope,
+            String incarnation,
+            RosterFollower follower,
+            BeatWriter beatWriter,
+            EdgeSessions edgeSessions,
+            Withdrawals withdrawals,
+            ShortLease shortLease,
+            Apps apps,
+            Runnable onConfirmed) {
+        this.scope = scope;
+        this.incarnation = incarnation;
+        this.follower = follower;
+        this.beatWriter = beatWriter;
+        this.edgeSessions = edgeSessions;
+        this.withdrawals = withdrawals;
+        this.apps = apps;
+        this.onConfirmed = onConfirmed;
+        context = scope.context();
+        lease = new Lease(context, new ForLease());
+        vouching = new Vouching(context, shortLease, new ForVouching());
+    }
+
+    /** Only for a member. */
+    void update() {
+        if (lease.runsOnBeats()) {
+            vouching.leaseRuns();
+        }
+        lease.update(vouching.allowsUntil(beatWriter.allowsUntil()), vouching.ridesUntil());
+    }
+
+    boolean hasLapsedFor(Duration span) {
+        return lapsedAt != null && context.elapsed(lapsedAt, span);
+    }
+
+    private final class ForLease implements Lease.Holder {
+        @Override
+        public void confirmMembership(Runnable confirmed) {
+            // A roster without us, or damage, ends the incarnation before this callback could run.
+            follower.refreshAtOnce(scope.whileOpen(confirmed));
+        }
+
+        @Override
+        public void extended(LocalTick until) {
+            apps.leaseExtended(incarnation, until);
+            edgeSessions.leaseChanged();
+        }
+
+        @Override
+        public void confirmed() {
+            vouching.leaseRuns();
+            onConfirmed.run();
+        }
+
+        @Override
+        public void began() {
+            if (lapsedAt != null) {
+                context.report(
+                        Event.RESUMED,
+                        "serving again after a lapse of %s, with every binding kept"
+                                .formatted(Spans.text(context.now().since(lapsedAt))));
+                apps.thaw();
+            }
+            lapsedAt = null;
+            edgeSessions.tellAll();
+        }
+
+        @Override
+        public void lapsed() {
+            lapsedAt = context.now();
+            apps.freeze();
+            edgeSessions.tellAll();
+            context.report(
+                    Event.LAPSED,
+                    "the lease lapsed, and the apps are frozen: "
+                            + (context.now().isBefore(beatWriter.allowsUntil().minus(Lease.STOP_MARGIN))
+                                    ? "its witnesses' vouches were late"
+                                    : beatWriter.trouble()));
+            withdrawals.disturbed();
+        }
+    }
+
+    private final class ForVouching implements Vouching.Host {
+        @Override
+        public List<ToBox.Hello> edges() {
+            return edgeSessions.edges();
+        }
+
+        @Override
+        public void send(String edge, ToEdge message) {
+            edgeSessions.send(edge, message);
+        }
+
+        @Override
+        public void quorumLost() {
+            withdrawals.disturbed();
+        }
+
+        @Override
+        public LocalTick promised() {
+            return lease.promised();
+        }
+
+        @Override
+        public void vouched() {
+            update();
+        }
+
+        @Override
+        public void beatSoon() {
+            beatWriter.beatSoon();
+        }
+    }
+}
