@@ -29,6 +29,8 @@ import lamplighter.e2e.tools.Tools;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The edge as a process, in front of real boxes. */
 class EdgeIT {
@@ -194,6 +196,7 @@ class EdgeIT {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void theHeapThatHeldRequestsTookIsGivenBackIdleOrUnderTraffic() throws Exception {
         Daemon idle = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
         Daemon busy = edge("http://" + Launcher.freeAddress(), "-Xms64m -Xmx1g");
@@ -217,6 +220,7 @@ class EdgeIT {
 
     /** After a small burst under traffic, G1 finds no reason to mark the heap. Here it is told to find none. */
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void theHeapIsGivenBackEvenIfTheCollectorWouldNeverMarkIt() throws Exception {
         Daemon edge = edge(
                 "http://" + Launcher.freeAddress(),
