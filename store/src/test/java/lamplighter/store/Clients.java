@@ -19,7 +19,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class Clients {
     static final String ACCESS_KEY = "devkey";
     static final String SECRET_KEY = "devsecret123";
-    static final String BUCKET = "yard";
+    static final String BUCKET = "demo";
     static final StaticCredentialsProvider CREDENTIALS =
             StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY));
 

@@ -12,7 +12,7 @@ final class Counter {
     private String etag;
 
     Counter(int number) {
-        path = "/yard/counters/" + number;
+        path = "/demo/counters/" + number;
         padding = " ".repeat(number % 8 == 0 ? 100_000 : 200);
     }
 

@@ -46,10 +46,10 @@ class FaultsTest extends RunningStore {
 
     @Test
     void statsCountByKindAndPrefix() throws IOException {
-        ask(Wire.put("/yard/beats/a", "12345"));
-        ask(Wire.get("/yard/beats/a"));
-        ask(Wire.head("DELETE", "/yard/roster"));
-        int listed = ask(Wire.get("/yard?list-type=2&prefix=beats%2F")).body().length();
+        ask(Wire.put("/demo/beats/a", "12345"));
+        ask(Wire.get("/demo/beats/a"));
+        ask(Wire.head("DELETE", "/demo/roster"));
+        int listed = ask(Wire.get("/demo?list-type=2&prefix=beats%2F")).body().length();
 
         assertThat(read("stats")).isEqualTo(json("""
                 {'requests': 5, 'throttled': 0, 'by_kind': {'get': 1, 'put': 2, 'list': 1, 'delete': 1, 'head': 0},
@@ -59,22 +59,22 @@ class FaultsTest extends RunningStore {
     @Test
     void auditLogTellsWhoWroteWhatOverWhat() throws IOException {
         long before = System.currentTimeMillis();
-        ask(Wire.put("/yard/k", "hello", BOX_A, "x-amz-meta-generation: 3"));
-        ask(Wire.put("/yard/k", "", "User-Agent: lamplighter/guard/b", "If-None-Match: *"));
-        ask(Wire.head("DELETE", "/yard/k"));
-        ask(Wire.put("/yard/binary", "\u00ff"));
-        ask(Wire.put("/yard/long", "x".repeat(8193)));
+        ask(Wire.put("/demo/k", "hello", BOX_A, "x-amz-meta-generation: 3"));
+        ask(Wire.put("/demo/k", "", "User-Agent: lamplighter/guard/b", "If-None-Match: *"));
+        ask(Wire.head("DELETE", "/demo/k"));
+        ask(Wire.put("/demo/binary", "\u00ff"));
+        ask(Wire.put("/demo/long", "x".repeat(8193)));
 
         List<JsonNode> lines = audit();
         lines.forEach(line ->
                 assertThat(((ObjectNode) line).remove("t").asLong()).isBetween(before, System.currentTimeMillis()));
         assertThat(lines.subList(0, 3)).containsExactly(json("""
-                {'op': 'put', 'bucket': 'yard', 'key': 'k', 'client': 'box/a', 'outcome': 'applied',
+                {'op': 'put', 'bucket': 'demo', 'key': 'k', 'client': 'box/a', 'outcome': 'applied',
                  'etag': '5d41402abc4b2a76b9719d911017c592', 'previous_etag': null, 'generation': 3, 'body': 'hello'}"""), json("""
-                {'op': 'put', 'bucket': 'yard', 'key': 'k', 'client': 'guard/b', 'outcome': 'refused',
+                {'op': 'put', 'bucket': 'demo', 'key': 'k', 'client': 'guard/b', 'outcome': 'refused',
                  'etag': 'd41d8cd98f00b204e9800998ecf8427e', 'previous_etag': '5d41402abc4b2a76b9719d911017c592',
                  'generation': null, 'body': null}"""), json("""
-                {'op': 'delete', 'bucket': 'yard', 'key': 'k', 'client': 'other/unknown', 'outcome': 'applied', 'etag': null,
+                {'op': 'delete', 'bucket': 'demo', 'key': 'k', 'client': 'other/unknown', 'outcome': 'applied', 'etag': null,
                  'previous_etag': '5d41402abc4b2a76b9719d911017c592', 'generation': null, 'body': null}"""));
         assertThat(lines.subList(3, 5)).allMatch(line -> line.get("body").isNull());
     }
@@ -83,12 +83,12 @@ class FaultsTest extends RunningStore {
     void throttledWriteIsNotApplied() throws Exception {
         set("{'max_rps': 1}");
         var replies = new ArrayList<String>();
-        eventually(() -> replies.add(ask(Wire.put("/yard/k", "x")).summary()) && replies.contains("503 SlowDown"));
+        eventually(() -> replies.add(ask(Wire.put("/demo/k", "x")).summary()) && replies.contains("503 SlowDown"));
 
         assertThat(audit()).hasSize(replies.size() - 1);
         assertThat(read("stats").get("throttled").asInt()).isEqualTo(1);
         set("{'max_rps': 0}");
-        assertThat(ask(Wire.put("/yard/k", "x")).status()).isEqualTo(200);
+        assertThat(ask(Wire.put("/demo/k", "x")).status()).isEqualTo(200);
     }
 
     @Test
@@ -96,24 +96,24 @@ class FaultsTest extends RunningStore {
         set("{'clients': {'*': {'cut': true}}}");
         try (var box = connect();
                 var guard = connect()) {
-            box.send(Wire.put("/yard/k", "box", BOX_A));
-            guard.send(Wire.put("/yard/k", "guard", "User-Agent: lamplighter/guard/a"));
+            box.send(Wire.put("/demo/k", "box", BOX_A));
+            guard.send(Wire.put("/demo/k", "guard", "User-Agent: lamplighter/guard/a"));
 
-            assertThat(ask(Wire.put("/yard/k", "edge", "User-Agent: lamplighter/edge/e"))
+            assertThat(ask(Wire.put("/demo/k", "edge", "User-Agent: lamplighter/edge/e"))
                             .status())
                     .isEqualTo(200);
             assertThat(box.isSilentFor(500)).isTrue();
             assertThat(guard.isSilentFor(100)).isTrue();
         }
         set("{'clients': {'b': {'cut': true}}}");
-        assertThat(ask(Wire.get("/yard/k", BOX_A)).body()).isEqualTo("edge");
+        assertThat(ask(Wire.get("/demo/k", BOX_A)).body()).isEqualTo("edge");
         assertThat(audit()).hasSize(1);
     }
 
     @Test
     void delaysAddUp() throws IOException {
         set("{'latency_p50_ms': 200, 'latency_p99_ms': 200, 'clients': {'a': {'extra_ms': 300}}}");
-        String request = Wire.put("/yard/k", "x", BOX_A);
+        String request = Wire.put("/demo/k", "x", BOX_A);
         long start = System.nanoTime();
 
         assertThat(ask(request).status()).isEqualTo(200);
@@ -124,23 +124,23 @@ class FaultsTest extends RunningStore {
     void delayedWriteLandsAfterItsClientHasLeft() throws Exception {
         set("{'clients': {'a': {'extra_ms': 1000}}}");
         try (var wire = connect()) {
-            wire.send(Wire.put("/yard/k", "late", BOX_A));
+            wire.send(Wire.put("/demo/k", "late", BOX_A));
         }
 
-        eventually(() -> ask(Wire.get("/yard/k")).body().equals("late"));
+        eventually(() -> ask(Wire.get("/demo/k")).body().equals("late"));
     }
 
     @Test
     void errorsAndLostRepliesFallOnBothSidesOfTheCommit() throws IOException {
         set("{'error_share': 1}");
         for (int i = 0; i < 40; i++) {
-            assertThat(ask(Wire.put("/yard/k", "x")).summary()).isEqualTo("500 InternalError");
+            assertThat(ask(Wire.put("/demo/k", "x")).summary()).isEqualTo("500 InternalError");
         }
         int appliedDespiteError = audit().size();
         set("{'error_share': 0, 'lost_reply_share': 1}");
         for (int i = 0; i < 40; i++) {
             try (var wire = connect()) {
-                assertThat(wire.send(Wire.put("/yard/k", "x")).ends()).isTrue();
+                assertThat(wire.send(Wire.put("/demo/k", "x")).ends()).isTrue();
             }
         }
 
@@ -151,7 +151,7 @@ class FaultsTest extends RunningStore {
     @Test
     void onlyOverlappingConditionalWritesConflict() throws IOException {
         set("{'conflict_share': 1, 'latency_p50_ms': 1000, 'latency_p99_ms': 1000}");
-        String create = Wire.put("/yard/k", "x", "If-None-Match: *");
+        String create = Wire.put("/demo/k", "x", "If-None-Match: *");
         var racers = new ArrayList<Wire>();
         for (int i = 0; i < 20; i++) {
             racers.add(connect().send(create));

@@ -30,23 +30,23 @@ class LimitsTest extends RunningStore {
 
     @Test
     void sizesAreBounded() throws IOException {
-        assertThat(ask(Wire.put("/yard/" + "k".repeat(1024), "x".repeat(16 * MIB)))
+        assertThat(ask(Wire.put("/demo/" + "k".repeat(1024), "x".repeat(16 * MIB)))
                         .summary())
                 .isEqualTo("200");
-        assertThat(ask(Wire.head("PUT", "/yard/k", "Content-Length: " + (16 * MIB + 1)))
+        assertThat(ask(Wire.head("PUT", "/demo/k", "Content-Length: " + (16 * MIB + 1)))
                         .summary())
                 .isEqualTo("400 EntityTooLarge");
-        assertThat(ask(Wire.put("/yard/" + "k".repeat(1025), "")).summary()).isEqualTo("400 KeyTooLongError");
-        assertThat(ask(Wire.put("/yard/k", "", "x-amz-meta-a: " + "v".repeat(2048)))
+        assertThat(ask(Wire.put("/demo/" + "k".repeat(1025), "")).summary()).isEqualTo("400 KeyTooLongError");
+        assertThat(ask(Wire.put("/demo/k", "", "x-amz-meta-a: " + "v".repeat(2048)))
                         .summary())
                 .isEqualTo("400 MetadataTooLarge");
-        assertThat(ask(Wire.head("PUT", "/yard/k", "Transfer-Encoding: chunked"))
+        assertThat(ask(Wire.head("PUT", "/demo/k", "Transfer-Encoding: chunked"))
                         .summary())
                 .isEqualTo("411 MissingContentLength");
         for (String request : List.of(
-                Wire.get("/yard?list-type=2&prefix=" + "p".repeat(8192)),
-                Wire.get("/yard/k", "Padding: " + "p".repeat(8192)),
-                Wire.get("/yard/k").replaceFirst("\r\n", "\r\n" + "a: b\r\n".repeat(100)))) {
+                Wire.get("/demo?list-type=2&prefix=" + "p".repeat(8192)),
+                Wire.get("/demo/k", "Padding: " + "p".repeat(8192)),
+                Wire.get("/demo/k").replaceFirst("\r\n", "\r\n" + "a: b\r\n".repeat(100)))) {
             assertThat(ask(request).summary()).isEqualTo("400 RequestHeaderSectionTooLarge");
         }
         assertThat(audit()).hasSize(1);
@@ -56,28 +56,28 @@ class LimitsTest extends RunningStore {
     void connectionsBeyondTheLimitAreClosed() throws Exception {
         restart(new Limits(3, 40L * MIB, LONG, LONG), InstantSource.system());
         for (int i = 0; i < 3; i++) {
-            assertThat(hold().send(Wire.get("/yard/k")).read().status()).isEqualTo(404);
+            assertThat(hold().send(Wire.get("/demo/k")).read().status()).isEqualTo(404);
         }
 
         assertThat(hold().ends()).isTrue();
         held.getFirst().close();
         eventually(() -> hold().isSilentFor(200));
-        assertThat(held.getLast().send(Wire.get("/yard/k")).read().status()).isEqualTo(404);
+        assertThat(held.getLast().send(Wire.get("/demo/k")).read().status()).isEqualTo(404);
     }
 
     @Test
     void fullBuffersShedLargeRequestsButNotABeat() throws Exception {
         restart(new Limits(100, 8L * MIB, LONG, LONG), InstantSource.system());
-        String large = Wire.put("/yard/large", "x".repeat(MIB));
+        String large = Wire.put("/demo/large", "x".repeat(MIB));
         assertThat(ask(large).status()).isEqualTo(200);
-        eventually(() -> hold().send(Wire.head("PUT", "/yard/k", "Content-Length: 3600000", "Expect: 100-continue"))
+        eventually(() -> hold().send(Wire.head("PUT", "/demo/k", "Content-Length: 3600000", "Expect: 100-continue"))
                         .read()
                         .status()
                 == 100);
 
         assertThat(ask(large).summary()).isEqualTo("503 SlowDown");
-        assertThat(ask(Wire.get("/yard/large")).summary()).isEqualTo("503 SlowDown");
-        assertThat(ask(Wire.put("/yard/beats/a", "x".repeat(20_000))).summary()).isEqualTo("200");
+        assertThat(ask(Wire.get("/demo/large")).summary()).isEqualTo("503 SlowDown");
+        assertThat(ask(Wire.put("/demo/beats/a", "x".repeat(20_000))).summary()).isEqualTo("200");
         letGo();
         eventually(() -> ask(large).status() == 200);
     }
@@ -86,7 +86,7 @@ class LimitsTest extends RunningStore {
     void dribblingDoesNotExtendTheDeadline() throws IOException {
         restart(new Limits(100, 40L * MIB, SHORT, LONG), InstantSource.system());
         for (String start :
-                List.of("GET /yard/k HTTP/1.1\r\nPadding: ", Wire.head("PUT", "/yard/k", "Content-Length: 5000"))) {
+                List.of("GET /demo/k HTTP/1.1\r\nPadding: ", Wire.head("PUT", "/demo/k", "Content-Length: 5000"))) {
             Wire wire = hold().send(start);
 
             assertThatIOException().isThrownBy(() -> {
@@ -101,13 +101,13 @@ class LimitsTest extends RunningStore {
 
     @Test
     void clientThatDoesNotReadLosesItsReplyAndItsBuffer() throws Exception {
-        assertThat(ask(Wire.put("/yard/large", "x".repeat(16 * MIB))).status()).isEqualTo(200);
+        assertThat(ask(Wire.put("/demo/large", "x".repeat(16 * MIB))).status()).isEqualTo(200);
         restart(new Limits(100, 20L * MIB, Duration.ofSeconds(1), LONG), InstantSource.system());
-        Wire stuck = hold().send(Wire.get("/yard/large"));
+        Wire stuck = hold().send(Wire.get("/demo/large"));
         assertThat(stuck.readHead().status()).isEqualTo(200);
 
         eventually(
-                () -> hold().send(Wire.head("HEAD", "/yard/large")).readHead().status() == 200);
+                () -> hold().send(Wire.head("HEAD", "/demo/large")).readHead().status() == 200);
     }
 
     @Test
@@ -120,11 +120,11 @@ class LimitsTest extends RunningStore {
     @Test
     void stragglersAreCappedAndCostOthersNothing() throws Exception {
         for (int i = 0; i < Limits.MAX_STRAGGLERS; i++) {
-            hold().send(i % 2 == 0 ? "GET /yard/k HT" : "PUT /yard/k HTTP/1.1\r\nHost: s\r\nContent-Length: 9\r\n\r\n");
+            hold().send(i % 2 == 0 ? "GET /demo/k HT" : "PUT /demo/k HTTP/1.1\r\nHost: s\r\nContent-Length: 9\r\n\r\n");
         }
 
-        eventually(() -> !hold().send("GET /yard/k HT").isSilentFor(200));
-        assertThat(ask(Wire.put("/yard/beats/a", "alive")).status()).isEqualTo(200);
+        eventually(() -> !hold().send("GET /demo/k HT").isSilentFor(200));
+        assertThat(ask(Wire.put("/demo/beats/a", "alive")).status()).isEqualTo(200);
     }
 
     private Wire hold() throws IOException {

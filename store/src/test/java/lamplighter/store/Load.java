@@ -37,23 +37,23 @@ final class Load {
         int seconds = Integer.parseInt(args[2]);
         var noise = new byte[450_000];
         new Random(1).nextBytes(noise);
-        String largePut = Wire.put("/yard/rosters/1", Base64.getEncoder().encodeToString(noise));
+        String largePut = Wire.put("/demo/rosters/1", Base64.getEncoder().encodeToString(noise));
         try (var wire = new Wire(endpoint)) {
-            wire.send(Wire.put("/yard", "")).read();
+            wire.send(Wire.put("/demo", "")).read();
             wire.send(largePut).read();
             for (int i = 0; i < 1000; i++) {
-                wire.send(Wire.put("/yard/beats/" + i, "")).read();
+                wire.send(Wire.put("/demo/beats/" + i, "")).read();
             }
         }
         var load = new Load(endpoint, seconds);
         var clients = new ArrayList<Callable<Void>>();
         for (int i = 0; i < Integer.parseInt(args[1]); i++) {
-            String path = "/yard/beats/" + i;
+            String path = "/demo/beats/" + i;
             clients.add(() -> load.beat(path));
         }
         for (int i = 0; i < 50; i++) {
-            clients.add(() -> load.everySecond("list 1,000 keys", Wire.get("/yard?list-type=2&prefix=beats%2F")));
-            clients.add(() -> load.everySecond("get 600 KB", Wire.get("/yard/rosters/1")));
+            clients.add(() -> load.everySecond("list 1,000 keys", Wire.get("/demo?list-type=2&prefix=beats%2F")));
+            clients.add(() -> load.everySecond("get 600 KB", Wire.get("/demo/rosters/1")));
         }
         for (int i = 0; i < 5; i++) {
             clients.add(() -> load.everySecond("put 600 KB", largePut));

@@ -20,7 +20,7 @@ final class PowerCutCheck {
     public static void main(String[] args) throws Exception {
         var endpoint = URI.create(args[0]);
         var end = Instant.now().plusSeconds(Long.parseLong(args[1]));
-        Wire.once(endpoint, Wire.put("/yard", ""));
+        Wire.once(endpoint, Wire.put("/demo", ""));
         List<Counter> counters = IntStream.range(0, 32).mapToObj(Counter::new).toList();
         var checks = new AtomicInteger();
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {

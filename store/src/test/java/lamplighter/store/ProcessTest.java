@@ -43,7 +43,7 @@ class ProcessTest {
         Path audit = directory.resolve("audit");
         List<Counter> counters = IntStream.range(0, 32).mapToObj(Counter::new).toList();
         start("--audit-log", audit.toString());
-        assertThat(Wire.once(endpoint, Wire.put("/yard", "")).status()).isEqualTo(200);
+        assertThat(Wire.once(endpoint, Wire.put("/demo", "")).status()).isEqualTo(200);
 
         for (int round = 0; round < KILLS; round++) {
             killUnderLoad(counters);
@@ -59,7 +59,7 @@ class ProcessTest {
         for (Counter counter : counters) {
             assertThat(lines.stream()
                             .filter(line -> counter.path()
-                                    .equals("/yard/" + line.get("key").asText()))
+                                    .equals("/demo/" + line.get("key").asText()))
                             .map(line -> line.get("generation").asLong()))
                     .isEqualTo(LongStream.rangeClosed(1, counter.promised())
                             .boxed()
@@ -95,7 +95,7 @@ class ProcessTest {
     void sigtermFinishesTheRequestInHandAndExitsZero() throws Exception {
         start();
         try (var wire = new Wire(endpoint)) {
-            assertThat(wire.send(Wire.head("PUT", "/yard", "Content-Length: 1", "Expect: 100-continue"))
+            assertThat(wire.send(Wire.head("PUT", "/demo", "Content-Length: 1", "Expect: 100-continue"))
                             .read()
                             .status())
                     .isEqualTo(100);
@@ -110,13 +110,13 @@ class ProcessTest {
     void failedDiskWriteStopsTheStoreAndKeepsWhatWasAcknowledged() throws Exception {
         startUnder(List.of("bash", "-c", "ulimit -f 21504 && exec \"$@\"", "-")); // No file may pass 21 MiB.
         String fits = "x".repeat(6 << 20);
-        assertThat(Wire.once(endpoint, Wire.put("/yard", "")).status()).isEqualTo(200);
-        assertThat(Wire.once(endpoint, Wire.put("/yard/k", fits)).status()).isEqualTo(200);
+        assertThat(Wire.once(endpoint, Wire.put("/demo", "")).status()).isEqualTo(200);
+        assertThat(Wire.once(endpoint, Wire.put("/demo/k", fits)).status()).isEqualTo(200);
 
-        assertThatIOException().isThrownBy(() -> Wire.once(endpoint, Wire.put("/yard/k", "y".repeat(16 << 20))));
+        assertThatIOException().isThrownBy(() -> Wire.once(endpoint, Wire.put("/demo/k", "y".repeat(16 << 20))));
         assertThat(process.waitFor()).isEqualTo(1);
         start();
-        assertThat(Wire.once(endpoint, Wire.get("/yard/k")).body().equals(fits)).isTrue();
+        assertThat(Wire.once(endpoint, Wire.get("/demo/k")).body().equals(fits)).isTrue();
     }
 
     @Test
@@ -130,21 +130,21 @@ class ProcessTest {
     @Test
     void floodOfLargeRequestsIsShedWithinASmallHeap() throws Exception {
         start();
-        String upload = Wire.put("/yard/large", "x".repeat(4 << 20));
-        assertThat(Wire.once(endpoint, Wire.put("/yard", "")).status()).isEqualTo(200);
+        String upload = Wire.put("/demo/large", "x".repeat(4 << 20));
+        assertThat(Wire.once(endpoint, Wire.put("/demo", "")).status()).isEqualTo(200);
         assertThat(Wire.once(endpoint, upload).status()).isEqualTo(200);
         var flood = new ArrayList<Wire>();
         var statuses = new ArrayList<Integer>();
         for (int i = 0; i < 200; i++) { // 800 MiB wanted of a 128 MiB heap, by clients that neither send nor read.
             flood.add(new Wire(endpoint));
             String request = i % 2 == 0
-                    ? Wire.get("/yard/large")
-                    : Wire.head("PUT", "/yard/k", "Content-Length: " + (4 << 20), "Expect: 100-continue");
+                    ? Wire.get("/demo/large")
+                    : Wire.head("PUT", "/demo/k", "Content-Length: " + (4 << 20), "Expect: 100-continue");
             statuses.add(flood.getLast().send(request).readHead().status());
         }
 
         assertThat(statuses).containsOnly(100, 200, 503);
-        assertThat(Wire.once(endpoint, Wire.put("/yard/beats/a", "alive")).status())
+        assertThat(Wire.once(endpoint, Wire.put("/demo/beats/a", "alive")).status())
                 .isEqualTo(200);
         for (Wire wire : flood) {
             wire.close();

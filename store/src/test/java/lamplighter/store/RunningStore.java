@@ -26,7 +26,7 @@ abstract class RunningStore {
     @BeforeEach
     void start() throws IOException {
         restart(Limits.forThisHeap(Limits.DEFAULT_CONNECTIONS), InstantSource.system());
-        assertThat(ask(Wire.put("/yard", "")).status()).isEqualTo(200);
+        assertThat(ask(Wire.put("/demo", "")).status()).isEqualTo(200);
     }
 
     void restart(Limits limits, InstantSource clock) throws IOException {

@@ -49,14 +49,14 @@ class SdkTest extends RunningStore {
 
     @Test
     void bucketsAreMadeOnceAndKeptApart() {
-        assertRefused(404, "NoSuchBucket", () -> s3.listObjectsV2(r -> r.bucket("yard2")));
-        assertRefused(404, "NoSuchBucket", () -> s3.headBucket(r -> r.bucket("yard2")));
-        s3.createBucket(r -> r.bucket("yard2").createBucketConfiguration(c -> c.locationConstraint("eu-west-1")));
+        assertRefused(404, "NoSuchBucket", () -> s3.listObjectsV2(r -> r.bucket("demo2")));
+        assertRefused(404, "NoSuchBucket", () -> s3.headBucket(r -> r.bucket("demo2")));
+        s3.createBucket(r -> r.bucket("demo2").createBucketConfiguration(c -> c.locationConstraint("eu-west-1")));
         put("kept", "1", _ -> {});
         s3.createBucket(r -> r.bucket(BUCKET));
 
-        assertThat(s3.listBuckets().buckets()).extracting(Bucket::name).containsExactly(BUCKET, "yard2");
-        assertThat(s3.listObjectsV2(r -> r.bucket("yard2")).contents()).isEmpty();
+        assertThat(s3.listBuckets().buckets()).extracting(Bucket::name).containsExactly(BUCKET, "demo2");
+        assertThat(s3.listObjectsV2(r -> r.bucket("demo2")).contents()).isEmpty();
         assertThat(get("kept")).isEqualTo("1");
     }
 

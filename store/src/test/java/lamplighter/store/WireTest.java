@@ -16,14 +16,14 @@ class WireTest extends RunningStore {
         var now = Instant.parse("2031-03-04T05:06:07.900Z");
         restart(Limits.forThisHeap(10), InstantSource.fixed(now));
 
-        assertThat(ask(Wire.headAt(now.minusSeconds(899), "s", "PUT", "/yard/k"))
+        assertThat(ask(Wire.headAt(now.minusSeconds(899), "s", "PUT", "/demo/k"))
                         .summary())
                 .isEqualTo("200");
-        assertThat(ask(Wire.headAt(now.plusSeconds(899), "s", "GET", "/yard/k")).headers())
+        assertThat(ask(Wire.headAt(now.plusSeconds(899), "s", "GET", "/demo/k")).headers())
                 .containsEntry("Last-Modified", "Tue, 04 Mar 2031 05:06:07 GMT")
                 .containsEntry("Date", "Tue, 04 Mar 2031 05:06:07 GMT");
         for (int skew : new int[] {-902, 902}) {
-            var refusal = ask(Wire.headAt(now.plusSeconds(skew), "s", "GET", "/yard/k"));
+            var refusal = ask(Wire.headAt(now.plusSeconds(skew), "s", "GET", "/demo/k"));
             assertThat(refusal.summary()).isEqualTo("403 RequestTimeTooSkewed");
             assertThat(refusal.headers()).containsKey("Date");
         }
@@ -31,11 +31,11 @@ class WireTest extends RunningStore {
 
     @Test
     void requestChangedAfterSigningIsRefused() throws IOException {
-        String signed = Wire.put("/yard/k", "x", "x-amz-meta-generation: 1");
+        String signed = Wire.put("/demo/k", "x", "x-amz-meta-generation: 1");
 
         for (String changed : List.of(
-                signed.replace("/yard/k", "/yard/j"),
-                signed.replace("/yard/k", "/yard/k?x-id=1"),
+                signed.replace("/demo/k", "/demo/j"),
+                signed.replace("/demo/k", "/demo/k?x-id=1"),
                 signed.replace("PUT", "DELETE"),
                 signed.replace("generation: 1", "generation: 9"))) {
             assertThat(ask(changed).summary()).isEqualTo("403 SignatureDoesNotMatch");
@@ -43,20 +43,20 @@ class WireTest extends RunningStore {
         assertThat(ask(signed.replaceFirst("\r\n", "\r\nx-amz-meta-extra: 1\r\n"))
                         .summary())
                 .isEqualTo("403 AccessDenied");
-        assertThat(ask("GET /yard/k HTTP/1.1\r\nHost: s\r\n\r\n").summary()).isEqualTo("403 AccessDenied");
+        assertThat(ask("GET /demo/k HTTP/1.1\r\nHost: s\r\n\r\n").summary()).isEqualTo("403 AccessDenied");
         assertThat(audit()).isEmpty();
     }
 
     @Test
     void hostMayNameTheBucket() throws IOException {
-        assertThat(ask(Wire.headAt(Instant.now(), "yard.localhost:9000", "PUT", "/yard/k"))
+        assertThat(ask(Wire.headAt(Instant.now(), "demo.localhost:9000", "PUT", "/demo/k"))
                         .status())
                 .isEqualTo(200);
 
-        assertThat(ask(Wire.get("/yard/yard/k")).status()).isEqualTo(200);
-        assertThat(ask(Wire.headAt(Instant.now(), "yard.localhost", "GET", "/?list-type=2"))
+        assertThat(ask(Wire.get("/demo/demo/k")).status()).isEqualTo(200);
+        assertThat(ask(Wire.headAt(Instant.now(), "demo.localhost", "GET", "/?list-type=2"))
                         .body())
-                .contains("<Key>yard/k</Key>");
+                .contains("<Key>demo/k</Key>");
     }
 
     @Test
@@ -75,14 +75,14 @@ class WireTest extends RunningStore {
                 "a%0Ak",
                 "%C0%AF",
                 "%ED%A0%80")) {
-            assertThat(ask(Wire.put("/yard/" + key, "x")).summary()).as(key).isEqualTo("400 InvalidURI");
+            assertThat(ask(Wire.put("/demo/" + key, "x")).summary()).as(key).isEqualTo("400 InvalidURI");
         }
-        for (String target : List.of("/yard/%zz", "/yard/k%", "/yard/k#f", "http://store.test/yard/k", "*")) {
-            assertThat(ask(Wire.put("/yard/k", "x").replace("/yard/k", target)).summary())
+        for (String target : List.of("/demo/%zz", "/demo/k%", "/demo/k#f", "http://store.test/demo/k", "*")) {
+            assertThat(ask(Wire.put("/demo/k", "x").replace("/demo/k", target)).summary())
                     .as(target)
                     .isEqualTo("400 InvalidURI");
         }
-        for (String target : List.of("/../k", "//k", "/Yard/k", "/a..b/k")) {
+        for (String target : List.of("/../k", "//k", "/Demo/k", "/a..b/k")) {
             assertThat(ask(Wire.put(target, "x")).summary()).as(target).isEqualTo("400 InvalidBucketName");
         }
         assertThat(audit()).isEmpty();
@@ -104,8 +104,8 @@ class WireTest extends RunningStore {
                 "Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked",
                 "Host: second")) {
             try (var wire = connect()) {
-                String head = Wire.head("PUT", "/yard/k").replaceFirst("\r\n", "\r\n" + headers + "\r\n");
-                wire.send(head + "0\r\n\r\n" + Wire.put("/yard/behind", "x"));
+                String head = Wire.head("PUT", "/demo/k").replaceFirst("\r\n", "\r\n" + headers + "\r\n");
+                wire.send(head + "0\r\n\r\n" + Wire.put("/demo/behind", "x"));
 
                 assertThat(wire.read().summary()).as(headers).isEqualTo("400 InvalidRequest");
                 assertThat(wire.ends()).isTrue();
@@ -117,7 +117,7 @@ class WireTest extends RunningStore {
     @Test
     void pipelinedRequestIsDroppedWithTheConnection() throws IOException {
         try (var wire = connect()) {
-            wire.send(Wire.get("/yard/k") + Wire.put("/yard/k", "x"));
+            wire.send(Wire.get("/demo/k") + Wire.put("/demo/k", "x"));
 
             assertThat(wire.read().summary()).isEqualTo("404 NoSuchKey");
             assertThat(wire.ends()).isTrue();
@@ -128,27 +128,27 @@ class WireTest extends RunningStore {
     @Test
     void connectionSurvivesRefusalsAndBodilessReplies() throws IOException {
         try (var wire = connect()) {
-            assertThat(wire.send(Wire.put("/yard/../k", "skipped")).read().status())
+            assertThat(wire.send(Wire.put("/demo/../k", "skipped")).read().status())
                     .isEqualTo(400);
-            assertThat(wire.send(Wire.head("HEAD", "/yard/k")).readHead().status())
+            assertThat(wire.send(Wire.head("HEAD", "/demo/k")).readHead().status())
                     .isEqualTo(404);
-            assertThat(wire.send(Wire.head("PUT", "/yard/k", "Content-Length: 2", "Expect: 100-continue"))
+            assertThat(wire.send(Wire.head("PUT", "/demo/k", "Content-Length: 2", "Expect: 100-continue"))
                             .read()
                             .status())
                     .isEqualTo(100);
             String etag = wire.send("hi").read().headers().get("ETag");
-            assertThat(wire.send(Wire.get("/yard/k", "If-None-Match: " + etag))
+            assertThat(wire.send(Wire.get("/demo/k", "If-None-Match: " + etag))
                             .read()
                             .status())
                     .isEqualTo(304);
-            assertThat(wire.send(Wire.get("/yard/k")).read().body()).isEqualTo("hi");
+            assertThat(wire.send(Wire.get("/demo/k")).read().body()).isEqualTo("hi");
         }
     }
 
     @Test
     void bodyCutShortIsNotStored() throws IOException {
         try (var wire = connect()) {
-            wire.send(Wire.head("PUT", "/yard/k", "Content-Length: 10", "Expect: 100-continue"));
+            wire.send(Wire.head("PUT", "/demo/k", "Content-Length: 10", "Expect: 100-continue"));
             assertThat(wire.read().status()).isEqualTo(100);
             wire.send("short");
         }

@@ -110,7 +110,7 @@ record Terminator(Daemon daemon, Path authority) implements AutoCloseable {
                         "-subj",
                         "/CN=sites",
                         "-addext",
-                        "subjectAltName=DNS:*.yard.example",
+                        "subjectAltName=DNS:*.demo.example",
                         "-keyout",
                         key.toString(),
                         "-out",

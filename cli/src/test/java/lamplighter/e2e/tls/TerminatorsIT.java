@@ -42,8 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each recipe in {@code deploy/tls}, run for real in front of an edge, a box and an app. */
 @Timeout(180)
 class TerminatorsIT {
-    private static final String SHOP = "shop.yard.example";
-    private static final String STRANGER = "stranger.yard.example";
+    private static final String SHOP = "shop.demo.example";
+    private static final String STRANGER = "stranger.demo.example";
     private static final int CURL_HANDSHAKE_FAILED = 35;
 
     private static Cluster cluster;
@@ -72,11 +72,11 @@ class TerminatorsIT {
             await().atMost(Cluster.PATIENCE).until(() -> Files.exists(caddy.authority()));
             carriesEveryKindOfTraffic(caddy);
 
-            assertThat(curl(caddy, "new.yard.example").exit()).isEqualTo(CURL_HANDSHAKE_FAILED);
-            cluster.ok("hosts", "add", "new.yard.example");
-            edge.served("new.yard.example");
-            assertThat(curl(caddy, "new.yard.example", "--fail").orFail())
-                    .contains("\"LAMPLIGHTER_APP\": \"new.yard.example\"");
+            assertThat(curl(caddy, "new.demo.example").exit()).isEqualTo(CURL_HANDSHAKE_FAILED);
+            cluster.ok("hosts", "add", "new.demo.example");
+            edge.served("new.demo.example");
+            assertThat(curl(caddy, "new.demo.example", "--fail").orFail())
+                    .contains("\"LAMPLIGHTER_APP\": \"new.demo.example\"");
         }
     }
 

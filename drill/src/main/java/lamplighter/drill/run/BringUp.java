@@ -19,23 +19,23 @@ final class BringUp {
     private static final long STILL_FOR = 2 * Time.SECOND;
     private static final long LONGEST_WAIT = 300 * Time.SECOND;
 
-    private final DrillContext stage;
+    private final DrillContext context;
     private final Fleet fleet;
     private final AuditTail audit;
     private volatile Supplier<String> state = () -> "";
 
-    BringUp(DrillContext stage) {
-        this.stage = stage;
-        fleet = stage.fleet();
-        audit = new AuditTail(stage.observer());
+    BringUp(DrillContext context) {
+        this.context = context;
+        fleet = context.fleet();
+        audit = new AuditTail(context.observer());
     }
 
     void run(Path auditLog, List<String> hostnames) throws IOException, InterruptedException {
-        try (var reports = new Tasks(stage.progress()::trouble)) {
+        try (var reports = new Tasks(context.progress()::trouble)) {
             state = () -> "starting the store";
-            reports.every(Progress.PERIOD, () -> stage.progress().say(state.get()));
-            stage.start(fleet.store());
-            stage.tasks().start(() -> audit.follow(auditLog));
+            reports.every(Progress.PERIOD, () -> context.progress().say(state.get()));
+            context.start(fleet.store());
+            context.tasks().start(() -> audit.follow(auditLog));
             fleet.operate(List.of("init"));
             applySettings();
             startBoxes();
@@ -47,24 +47,24 @@ final class BringUp {
 
     private void applySettings() throws InterruptedException {
         var command = new ArrayList<>(List.of("cluster", "set"));
-        stage.scenario().settings().forEach((key, value) -> command.add(key + "=" + value));
-        if (!stage.scenario().settings().isEmpty()) {
+        context.scenario().settings().forEach((key, value) -> command.add(key + "=" + value));
+        if (!context.scenario().settings().isEmpty()) {
             fleet.operate(command);
         }
     }
 
     /** A JVM's start keeps a core busy, so some cores are left for the boxes that already have leases to keep. */
     private void startBoxes() throws InterruptedException {
-        int boxes = stage.scenario().boxes();
+        int boxes = context.scenario().boxes();
         state = () -> "%,d of %,d boxes are in the roster".formatted(audit.admittedBoxes(), boxes);
         long began = Time.now();
         Tasks.all(
                 fleet.machines(Role.BOX).stream()
-                        .<Tasks.Task>map(machine -> () -> stage.start(machine))
+                        .<Tasks.Task>map(machine -> () -> context.start(machine))
                         .toList(),
                 Runtime.getRuntime().availableProcessors() / 2);
         await("every box to join", () -> audit.admittedBoxes() >= boxes);
-        stage.recorder().note(new Note.Step(Note.Step.BOXES_UP, began, Time.now()));
+        context.recorder().note(new Note.Step(Note.Step.BOXES_UP, began, Time.now()));
     }
 
     private void bind(List<String> hostnames) throws IOException, InterruptedException {
@@ -72,7 +72,7 @@ final class BringUp {
                 .formatted(hostnames.size(), audit.slots(), audit.slots() - audit.unownedSlots());
         long began = Time.now();
         fleet.importHostnames(hostnames);
-        stage.recorder().note(new Note.Step(Note.Step.IMPORT, began, Time.now()));
+        context.recorder().note(new Note.Step(Note.Step.IMPORT, began, Time.now()));
         await("every hostname to be bound", () -> audit.slots() > 0 && audit.unownedSlots() == 0);
     }
 
@@ -83,14 +83,14 @@ final class BringUp {
                 edges.stream()
                         .<Tasks.Task>map(edge -> () -> {
                             long launched = Time.now();
-                            stage.start(edge);
-                            if (!stage.observer().awaitServing(edge.name(), hostnames, launched)) {
+                            context.start(edge);
+                            if (!context.observer().awaitServing(edge.name(), hostnames, launched)) {
                                 throw new DrillFailure(edge.name() + " started, but does not serve");
                             }
                         })
                         .toList(),
                 edges.size());
-        List<String> unbound = stage.observer().awaitBound(hostnames, Time.now() + LONGEST_WAIT);
+        List<String> unbound = context.observer().awaitBound(hostnames, Time.now() + LONGEST_WAIT);
         if (!unbound.isEmpty()) {
             throw new DrillFailure("the edges show no owner for %,d hostnames, such as %s"
                     .formatted(unbound.size(), unbound.getFirst()));

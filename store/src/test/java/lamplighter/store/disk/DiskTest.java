@@ -26,7 +26,7 @@ class DiskTest {
     private static final Comparator<String> BY_BYTES =
             Comparator.comparing(text -> text.getBytes(UTF_8), Arrays::compareUnsigned);
     private static final Write.Content CONTENT = new Write.Content("0a".repeat(16), 1, Map.of(), new byte[] {'x'});
-    private static final Write WRITE = new Write(new Address("yard", "k"), new Condition.Always(), CONTENT, "box/a");
+    private static final Write WRITE = new Write(new Address("demo", "k"), new Condition.Always(), CONTENT, "box/a");
 
     @TempDir
     Path directory;
@@ -50,7 +50,7 @@ class DiskTest {
                 .limit(150)
                 .toList();
         try (var disk = Disk.open(directory)) {
-            for (String bucket : List.of("yar", "yard", "yard-2", "yard2")) {
+            for (String bucket : List.of("dem", "demo", "demo-2", "demo2")) {
                 disk.commit(
                         keys.stream()
                                 .collect(Collectors.toMap(
@@ -64,7 +64,7 @@ class DiskTest {
                 int pageSize = 1 + random.nextInt(20);
                 var listed = new ArrayList<String>();
                 for (byte[] from = {}; from != null; ) {
-                    Page page = disk.list(new Page.Query("yard", prefix, delimiter, after, from, pageSize));
+                    Page page = disk.list(new Page.Query("demo", prefix, delimiter, after, from, pageSize));
                     var names = Stream.concat(page.items().stream().map(Page.Item::key), page.commonPrefixes().stream())
                             .sorted(BY_BYTES)
                             .toList();

@@ -76,7 +76,7 @@ class BodyPropertiesTest {
             r.identity(AwsCredentialsIdentity.create("key", "secret"))
                     .request(SdkHttpRequest.builder()
                             .method(SdkHttpMethod.PUT)
-                            .uri(URI.create("https://store.test/yard/k"))
+                            .uri(URI.create("https://store.test/demo/k"))
                             .putHeader("Content-Length", "" + data.length)
                             .build())
                     .payload(ContentStreamProvider.fromByteArray(data))
@@ -88,7 +88,7 @@ class BodyPropertiesTest {
                 r.putProperty(AwsV4HttpSigner.CHECKSUM_ALGORITHM, DefaultChecksumAlgorithm.CRC32);
             }
         });
-        var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/yard/k");
+        var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/demo/k");
         signed.request().forEachHeader(head.headers()::add);
         try (var body = signed.payload().orElseThrow().newStream()) {
             return new Upload(

@@ -38,7 +38,7 @@ class HeadPropertiesTest {
 
     @Property
     void queryRoundTrips(@ForAll @NotEmpty String name, @ForAll String value) {
-        String uri = "/yard?" + URLEncoder.encode(name, UTF_8) + "=" + URLEncoder.encode(value, UTF_8);
+        String uri = "/demo?" + URLEncoder.encode(name, UTF_8) + "=" + URLEncoder.encode(value, UTF_8);
 
         assertThat(Target.parse("s", uri, "localhost").query()).isEqualTo(Map.of(name, value));
     }
@@ -47,18 +47,18 @@ class HeadPropertiesTest {
     void acceptedKeyIsItsOwnNormalFormInBothStyles(@ForAll("paths") String path) {
         Target target;
         try {
-            target = Target.parse("s", "/yard/" + path, "localhost");
+            target = Target.parse("s", "/demo/" + path, "localhost");
         } catch (S3Exception refused) {
             assertThat(refused.error().status).isEqualTo(400);
             return;
         }
-        Path asFile = Path.of("/yard/" + Percent.encodePath(target.key()));
+        Path asFile = Path.of("/demo/" + Percent.encodePath(target.key()));
         assertThat(asFile.normalize().toString())
-                .isEqualTo(("/yard/" + Percent.encodePath(target.key())).replaceAll("/$", ""));
+                .isEqualTo(("/demo/" + Percent.encodePath(target.key())).replaceAll("/$", ""));
         assertThat(target.key()).doesNotContain("\\", "\0", "\n");
-        assertThat(Target.parse("YARD.localhost:1", "/" + path, "localhost"))
+        assertThat(Target.parse("DEMO.localhost:1", "/" + path, "localhost"))
                 .extracting(Target::bucket, Target::key)
-                .containsExactly("yard", target.key());
+                .containsExactly("demo", target.key());
     }
 
     @Provide
@@ -115,7 +115,7 @@ class HeadPropertiesTest {
                 new StringBuilder(AUTHORIZATION).insert(at, text).toString()));
         readsOrRefuses(() -> ByteRange.parse("bytes=" + text, at));
         for (String name : List.of("max-keys", "continuation-token", "encoding-type", text)) {
-            var target = new Target("/yard", "yard", "", Map.of("list-type", "2", name, text));
+            var target = new Target("/demo", "demo", "", Map.of("list-type", "2", name, text));
             readsOrRefuses(
                     () -> Operations.parse(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), target));
         }
