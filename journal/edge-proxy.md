@@ -126,3 +126,22 @@ An edge of an earlier release renews no date, so it can still be dropped from a 
 `EdgeIT` once got 503 `box-silent` during a drain, on busy cores. A drained box's last word both ends its lease and drops its slots. The edge applied the
 first and then the second, and another thread could route in between. The simulator has one thread, and cannot see this. A shorter lease is now applied
 after the slots, and a reader that finds the lease over checks that its route is still current. The test in `RouterTest` failed 18 times of 20 before.
+
+## Against Caddy and Traefik, in 0.3.0
+
+Caddy, Traefik and a million hostnames were measured with 0.3.0's edge, on a shared machine (load average 35 to 140), so to about 20%.
+These are medians of five runs, with the range, and that edge's median as a multiple:
+
+| proxy | 40,000 hostnames | edge | 1,000,000 hostnames | edge | memory (PSS), MiB |
+|---|---|---|---|---|---|
+| Lamplighter | 18,963 (17,485–24,735) | | 16,469 (15,125–23,449) | | 279; 507 |
+| nginx 1.22.1, a `map` of hostnames | 18,950 (14,643–21,420) | 1.0× | 14,360 (12,557–16,848) | 1.1× | 30; 147 |
+| Caddy 2.11.2, lists of hostnames | 4,698 (4,139–4,869) | 4.0× | 3,875 (3,819–4,758) | 4.3× | 87; 345 |
+| Traefik 3.7.1, a router for each hostname | 59 (51–70), with timeouts | 320× | not run | | 235 |
+| Traefik, eight routers by suffix and no lookup | 5,915 (5,430–7,336) | 3.2× | 5,065 (4,664–6,427) | 3.3× | 134; 134 |
+| The same with the experimental FastProxy | 7,656 (7,307–9,815) | 2.5× | 6,390 (6,277–8,752) | 2.6× | 119; 136 |
+
+On an idle machine that edge gave 2.8–3.9× Caddy and 2.2–3.5× Traefik by suffix, against a target of 3×. Left half a core or less by other work, it
+fell to 0.64× nginx and 1.9× Caddy.
+
+The command and the method are in [the edge's page](../docs/edge.md#speed).

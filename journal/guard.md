@@ -54,3 +54,22 @@ read the old state, and then the commit landed. Nothing confirmed was lost, but 
 
 Making the state's `GET` wait would have added a way to fail, and left the library's callers out. So the wake waits instead, for as long as the
 slot's queue holds a commit of that app, even one that was answered as unknown. A handover already waited for that queue.
+
+## Figures with real apps, at a4db9d8
+
+One run each, on one shared 32-core machine with a load average of 60 to 90. The drills have 30 boxes, 300 processes of
+the example app, three edges and the store's reference profile. Their times include the app's own start, which took 90 ms
+at the median and 190 ms at p99. Two cores are too few for them: the drill falls far behind, and says so.
+
+```
+lamplighter drill scenarios/real-apps-rolling-deploy.json --app-command examples/counter-app/counter.py --out out/deploy
+lamplighter drill scenarios/real-apps-agent-crashes.json --app-command examples/counter-app/counter.py --out out/crashes
+```
+
+| what | result |
+|---|---|
+| Rolling deploy | None of 47,500 requests failed. Reads that met a handover took 0.70 s at p99. |
+| 20 agents killed | Dark for 0.79 s at the median and 1.18 s at p99. The guard's seal landed 124 to 358 ms after the kill. |
+| Time that a wake adds, over 200 wakes of a minimal C server through an edge | 14 ms at the median and about 20 ms at p90. The first request after an agent starts takes about 95 ms. |
+| Memory of agent and guard (PSS) | 95 MB with no app awake, 105 MB with ten, and 120 MB with 67. Each awake app costs the guard two threads. |
+| CPU of agent and guard when quiet, in a fleet of nine | 0.9 to 1.0% of a core; 1.6 to 2.2% on the three busiest, which had been on warden duty. |
