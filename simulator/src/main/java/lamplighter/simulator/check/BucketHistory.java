@@ -201,6 +201,8 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
                 IncarnationHistory life = lives.get(gone.incarnation());
                 if (life != null && gone.mayRideOn() == null) {
                     life.setUnconfirmed(false);
+                } else if (life != null && !life.isSealed()) { // Its beat was lost, and a twin took the name.
+                    life.setUnconfirmed(true);
                 }
             }
             for (History reader : readers) {
