@@ -44,12 +44,14 @@ public final class BucketHealth {
     private LocalTick answeredAt = LocalTick.LONG_AGO;
     private double failingShare;
     private final Map<Access, LocalTick> waitingSince = new EnumMap<>(Access.class);
+    private final Map<Access, LocalTick> askedAt = new EnumMap<>(Access.class);
     private final Borrowing borrowing = new Borrowing();
     private @Nullable Failure lastFailure;
 
     /** @param again whether an earlier copy of the call failed or stalled */
     public void asked(Access access, boolean again, LocalTick now) {
         waitingSince.putIfAbsent(access, now);
+        askedAt.put(access, now);
         failingShare += WEIGHT_OF_NEWEST * ((again ? 1 : 0) - failingShare);
     }
 
@@ -83,6 +85,12 @@ public final class BucketHealth {
             returnedAt = now;
         }
         waitingSince.remove(access);
+        // A call that is still wanted is sent again sooner. One that was abandoned must not be an outage for ever.
+        askedAt.forEach((kind, at) -> {
+            if (at.plus(OUTAGE.multipliedBy(2)).isBefore(now)) {
+                waitingSince.remove(kind);
+            }
+        });
     }
 
     /** The one meaning of an outage: reads, or writes, have had neither a verdict nor a throttle for 2 s. */

@@ -10,7 +10,9 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.ProgressMark;
@@ -33,6 +35,7 @@ public final class BeatTable {
     private long indexedEpoch;
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
+    private LocalTick rideOutSeenAt = LocalTick.LONG_AGO;
     private int listed;
 
     /** Since when this node has been listing, and has seen no box come back from an outage. */
@@ -47,6 +50,7 @@ public final class BeatTable {
     /** Takes up the last read of the roster, with the watches in its progress mark. */
     public void rosterRead() {
         working.answered(follower.readAt());
+        rideOutSeenAt = follower.roster().settings().rideOut() ? context.now() : rideOutSeenAt;
         ProgressMark.Seen seen = follower.mark();
         if (seen.at().equals(markSeenAt)) {
             return;
@@ -93,6 +97,19 @@ public final class BeatTable {
     /** Whether a box is waiting to be admitted. */
     public boolean hasJoiners() {
         return all().stream().anyMatch(observed -> observed.signal == Beat.JOINING && member(observed.box) == null);
+    }
+
+    /**
+     * The term on which a box may be riding if its last beat is lost. A box that has lost the bucket does not hear that
+     * riding out was turned off, so the present setting alone proves nothing.
+     *
+     * @param older a version that it wrote earlier, if one is known
+     */
+    @Nullable
+    WitnessTerm lostTerm(@Nullable Beat older) {
+        WitnessTerm named = older == null ? null : older.witnesses();
+        boolean mayRide = (named != null && named.ridesOut()) || !context.elapsed(rideOutSeenAt, Deadlines.REBOUND);
+        return mayRide ? WitnessTerm.UNKNOWN : null;
     }
 
     Collection<ObservedBeat> all() {

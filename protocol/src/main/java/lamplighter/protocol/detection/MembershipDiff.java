@@ -57,7 +57,7 @@ public final class MembershipDiff {
                         roster.epoch() + 1,
                         scanner.storeNow(),
                         death,
-                        mayRideOn(beat, member, roster)));
+                        mayRideOn(beat, member)));
             }
             if (beat.signal() != observed.signal) {
                 continue;
@@ -88,13 +88,11 @@ public final class MembershipDiff {
         return Change.ofMembers(left, joined, states);
     }
 
-    private static @Nullable WitnessTerm mayRideOn(Beat beat, Member member, Roster roster) {
+    private @Nullable WitnessTerm mayRideOn(Beat beat, Member member) {
         if (beat.incarnation().equals(member.incarnation())) {
             return beat.witnesses();
         }
-        return roster.settings().rideOut() && !beat.follows().contains(member.incarnation())
-                ? WitnessTerm.UNKNOWN
-                : null;
+        return beat.follows().contains(member.incarnation()) ? null : table.lostTerm(null);
     }
 
     /** By the word of one of its witnesses, who are asked for it, or of its own agent, which has joined anew. */

@@ -58,6 +58,9 @@ final class ObservedBeat {
     /** When each edge last said that the box has stopped asking it for vouches. */
     private final Map<String, LocalTick> silentTo = new HashMap<>(0);
 
+    /** When the call that last showed a version began. A node that was paused handles its answer much later. */
+    private LocalTick askedAt = LocalTick.LONG_AGO;
+
     /** The last watch that ended, because its version was replaced or has vanished. */
     private @Nullable BeatAge former;
 
@@ -95,10 +98,11 @@ final class ObservedBeat {
             renewedAt = newSignal == signal ? now : LocalTick.LONG_AGO;
             BeatAge first = BeatAge.first(tag, stamped, storeNow, now);
             // A version last seen a whole lease ago is spent, and the store's clock may have stepped since.
-            boolean recent = now.isBefore(seenAt.plus(Timings.LONGEST_LEASE));
+            boolean recent = now.isBefore(askedAt.plus(Timings.LONGEST_LEASE));
             age = joined(former != null && recent ? first.after(former, now) : first, handedOn);
         }
         seenAt = now;
+        askedAt = asOf;
         signals(newSignal, now);
     }
 

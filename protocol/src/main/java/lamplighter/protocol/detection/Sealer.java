@@ -96,7 +96,7 @@ public final class Sealer {
     private void seal(ObservedBeat observed, Beat beat, SealRule.Seal seal) {
         String cause = (seal.witnessed() ? "its witnesses heard nothing for %s" : "silent for its lease of %s")
                 .formatted(Spans.text(seal.lease()));
-        WitnessTerm mayRideOn = requireNonNull(observed.age).mayHaveGoneBack() ? lostTerm() : seal.mayRideOn();
+        WitnessTerm mayRideOn = requireNonNull(observed.age).mayHaveGoneBack() ? table.lostTerm(beat) : seal.mayRideOn();
         Beat sealed = mayRideOn == null
                 ? beat.sealed(context.uniqueId(), cause, true)
                 : beat.sealedUnconfirmed(context.uniqueId(), cause, mayRideOn);
@@ -122,7 +122,7 @@ public final class Sealer {
         }
         String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
         Beat standIn =
-                Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted(), lostTerm());
+                Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted(), table.lostTerm(null));
         scanner.rewrite(
                 observed,
                 standIn.evicted(context.uniqueId(), cause),
@@ -131,8 +131,4 @@ public final class Sealer {
                         "barred incarnation %s of %s: %s".formatted(member.incarnation(), member.box(), cause)));
     }
 
-    /** The term on which a box may be riding if its last beat is lost. An older version may name another. */
-    private @Nullable WitnessTerm lostTerm() {
-        return follower.roster().settings().rideOut() ? WitnessTerm.UNKNOWN : null;
-    }
 }

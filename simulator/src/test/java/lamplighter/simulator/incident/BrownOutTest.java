@@ -51,10 +51,10 @@ class BrownOutTest extends Incident {
     @Test
     void eachDeathIsKnownToAllWithinLessThanAUsualPoll() {
         bystanders().getFirst().powerOff();
-        assertThat(lagOfTheLastBox(BOXES - 1)).isLessThan(5.7);
+        assertThat(lagOfTheLastBox(BOXES - 1)).isLessThan(4.5);
 
         bystanders().getLast().powerOff();
-        assertThat(lagOfTheLastBox(BOXES - 2)).isLessThan(5.7);
+        assertThat(lagOfTheLastBox(BOXES - 2)).isLessThan(4.5);
     }
 
     @Test

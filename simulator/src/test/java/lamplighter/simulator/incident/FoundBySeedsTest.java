@@ -364,4 +364,37 @@ class FoundBySeedsTest extends Incident {
         assertThat(secondsSince(life.lastBeatAt())).as("the stray has landed").isLessThan(10);
         assertThat(isMember(life)).isFalse();
     }
+
+    @Test
+    void aBeatThatWasAbandonedUnansweredIsNoOutageThatNeverEnds() {
+        open(5, 0);
+        BoxMachine survivor = bystanders().getFirst();
+        IncarnationHistory life = lifeOf(survivor);
+        survivor.uplink().delayRequests("put beats/", FOR_GOOD, seconds(15));
+        BoxMachine twin = fleet.addTwin(survivor);
+        runUntil(() -> !isMember(life) && lifeOf(twin) != null);
+        runFor(20);
+        List<IncarnationHistory> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+
+        allBut(survivor).forEach(Machine::powerOff);
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(20);
+    }
+
+    @Test
+    void aListingHandledOnWakingMakesNoBeatLookPutBack() {
+        open(4, 0);
+        BoxMachine survivor = wardens().getFirst();
+        List<IncarnationHistory> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        survivor.uplink().delayReplies("list ", seconds(2), seconds(0.3));
+        runFor(0.5);
+        survivor.pause(seconds(40));
+        fleet.store().table().stepClock(seconds(-600));
+        runFor(3);
+        allBut(survivor).forEach(Machine::powerOff);
+        runUntil(() -> !survivor.isPaused());
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(12);
+    }
+
 }

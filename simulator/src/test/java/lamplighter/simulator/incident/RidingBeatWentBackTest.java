@@ -40,4 +40,22 @@ class RidingBeatWentBackTest extends Incident {
         complete(fleet.operator().confirmDown(List.of(box.name())));
         runUntil(() -> serves(owner()));
     }
+
+    /** A step back of the store's clock makes its last beat look put back, so that no witness is asked about it. */
+    @Test
+    void aBoxThatCannotHearOfRideOutEndingIsNotTakenToHaveStopped() {
+        open(6, 3, 1, WITNESSED.withRideOut(true));
+        BoxMachine box = owner();
+        IncarnationHistory life = lifeOf(box);
+        fleet.store().table().stepClock(seconds(-600));
+        runUntilItHasBeaten(box);
+        box.uplink().cut(FOR_GOOD);
+        complete(fleet.operator().set("ride-out", settings -> settings.withRideOut(false)));
+
+        runUntil(() -> !isMember(life));
+
+        runFor(5);
+        assertThat(allBut(box)).noneMatch(other -> serves(other) && serves(box));
+    }
+
 }
