@@ -96,7 +96,8 @@ public final class Sealer {
     private void seal(ObservedBeat observed, Beat beat, SealRule.Seal seal) {
         String cause = (seal.witnessed() ? "its witnesses heard nothing for %s" : "silent for its lease of %s")
                 .formatted(Spans.text(seal.lease()));
-        WitnessTerm mayRideOn = requireNonNull(observed.age).mayHaveGoneBack() ? table.lostTerm(beat) : seal.mayRideOn();
+        WitnessTerm mayRideOn =
+                requireNonNull(observed.age).mayHaveGoneBack() ? table.lostTerm(beat) : seal.mayRideOn();
         Beat sealed = mayRideOn == null
                 ? beat.sealed(context.uniqueId(), cause, true)
                 : beat.sealedUnconfirmed(context.uniqueId(), cause, mayRideOn);
@@ -121,8 +122,8 @@ public final class Sealer {
             return; // The whole bucket may be lost, and must not be quietly filled again.
         }
         String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
-        Beat standIn =
-                Beat.standIn(member.incarnation(), member.profile(), member.state(), member.admitted(), table.lostTerm(null));
+        Beat standIn = Beat.standIn(
+                member.incarnation(), member.profile(), member.state(), member.admitted(), table.lostTerm(null));
         scanner.rewrite(
                 observed,
                 standIn.evicted(context.uniqueId(), cause),
@@ -130,5 +131,4 @@ public final class Sealer {
                         Event.BARRED_UNREADABLE,
                         "barred incarnation %s of %s: %s".formatted(member.incarnation(), member.box(), cause)));
     }
-
 }

@@ -374,7 +374,8 @@ class FoundBySeedsTest extends Incident {
         BoxMachine twin = fleet.addTwin(survivor);
         runUntil(() -> !isMember(life) && lifeOf(twin) != null);
         runFor(20);
-        List<IncarnationHistory> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
 
         allBut(survivor).forEach(Machine::powerOff);
 
@@ -385,7 +386,8 @@ class FoundBySeedsTest extends Incident {
     void aListingHandledOnWakingMakesNoBeatLookPutBack() {
         open(4, 0);
         BoxMachine survivor = wardens().getFirst();
-        List<IncarnationHistory> dead = allBut(survivor).stream().map(this::lifeOf).toList();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
         survivor.uplink().delayReplies("list ", seconds(2), seconds(0.3));
         runFor(0.5);
         survivor.pause(seconds(40));
@@ -396,5 +398,4 @@ class FoundBySeedsTest extends Incident {
 
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(12);
     }
-
 }

@@ -57,5 +57,4 @@ class RidingBeatWentBackTest extends Incident {
         runFor(5);
         assertThat(allBut(box)).noneMatch(other -> serves(other) && serves(box));
     }
-
 }
