@@ -87,3 +87,14 @@ A key that is missing at every look may have held a beat in between, on a store 
 stale read would have mended a second deletion and not a faster one. A warden now writes an eviction in the key's place, which bars the box, and watches that.
 
 A 404 is believed only when a listing lacks the key too. Asking again would only have made a false halt rarer, since S3 may give them for 15 minutes.
+
+## What the campaigns found
+
+At 0941797, 59,000 small seeds had one missed deadline, the false rollback above. Of some 190 reference seeds, two missed the 45 s under a throttle that the
+fleet made itself, and seven the 60 s, in claims. A campaign at 6df9c19 found three more faults here, and each has a test that failed before:
+
+| what happened | cause |
+|---|---|
+| **A box was sealed as stopped while it rode out an outage of its own.** | A step back of the clock made its beat doubtful, and the seal then went by the present setting. Riding out had just been turned off, which the box could not hear. |
+| A lone survivor never took over. | Its last incarnation had abandoned an unanswered put, so the bucket counted as away for ever. |
+| A survivor that woke from a pause waited 20 s. | It handled an old listing on waking, after a step back of the clock. A version's last sighting now counts from when the call began. |
