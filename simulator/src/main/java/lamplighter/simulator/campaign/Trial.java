@@ -114,7 +114,7 @@ public final class Trial {
         });
     }
 
-    /** The operator's word is true: each agent that it names has ended. */
+    /** The operator's word is true: each incarnation that it names has ended. */
     private void confirmTheDead() {
         List<String> dead = history.roster().unconfirmed().stream()
                 .collect(Collectors.groupingBy(Departure::box, TreeMap::new, Collectors.toList()))
@@ -123,7 +123,7 @@ public final class Trial {
                 .filter(box -> box.getValue().stream()
                         .map(gone -> requireNonNull(history.life(gone.incarnation())))
                         .noneMatch(life -> life.agent().process().isAlive()
-                                && life.incarnation().equals(life.agent().apps().incarnation())))
+                                && life.agent().apps().belongTo(life.incarnation())))
                 .map(Map.Entry::getKey)
                 .toList();
         if (!dead.isEmpty()) {

@@ -45,6 +45,7 @@ public final class ModelApps implements Apps {
     private final SeededRandom random;
     private final Map<Tenure, Awake> awake = new LinkedHashMap<>();
     private @Nullable String incarnation;
+    private @Nullable String killed;
     private LocalTick frozenFrom = LocalTick.LONG_AGO;
     private boolean frozen;
     private long longRequestsUntil;
@@ -68,6 +69,11 @@ public final class ModelApps implements Apps {
     /** The incarnation that the guard last heard of. */
     public @Nullable String incarnation() {
         return incarnation;
+    }
+
+    /** Whether that incarnation could still serve: it is the latest, and its apps have not been killed for good. */
+    public boolean belongTo(String one) {
+        return one.equals(incarnation) && !one.equals(killed);
     }
 
     /** For this long the guard hears nothing of the lease, as when the thread that writes to it does not run. */
@@ -182,7 +188,13 @@ public final class ModelApps implements Apps {
 
     @Override
     public void killAll(Runnable done) {
-        stopSoon(awake::clear, done);
+        String ending = incarnation;
+        stopSoon(
+                () -> {
+                    awake.clear();
+                    killed = ending;
+                },
+                done);
     }
 
     @Override
