@@ -106,12 +106,13 @@ final class LeaseKeeper {
             lapsedAt = context.now();
             apps.freeze();
             edgeSessions.tellAll();
+            LocalTick beatsAllow = beatWriter.allowsUntil();
+            boolean vouchesWereLate = context.now().isBefore(beatsAllow.minus(Lease.STOP_MARGIN))
+                    && vouching.allowsUntil(beatsAllow).isBefore(beatsAllow);
             context.report(
                     Event.LAPSED,
                     "the lease lapsed, and the apps are frozen: "
-                            + (context.now().isBefore(beatWriter.allowsUntil().minus(Lease.STOP_MARGIN))
-                                    ? "its witnesses' vouches were late"
-                                    : beatWriter.trouble()));
+                            + (vouchesWereLate ? "its witnesses' vouches were late" : beatWriter.trouble()));
             withdrawals.disturbed();
         }
     }

@@ -114,7 +114,7 @@ public final class BeatWriter {
     /** Why the beats allow no more, for the log. */
     public String trouble() {
         Failure failure = context.bucketHealth().lastFailure();
-        if (roundBegan == null) {
+        if (roundBegan == null || !roundBegan.isBefore(allowsUntil().minus(Lease.STOP_MARGIN))) {
             return "the agent did not run in time to beat: it was paused or starved";
         }
         return "no beat was acknowledged for %s: %s"

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.ownership.Binding;
@@ -46,6 +47,7 @@ abstract class Incident {
 
     SimulatedFleet fleet;
     BucketHistory history;
+    Consumer<String> trace = System.getProperty("trace") == null ? null : System.out::println;
 
     static Duration seconds(double seconds) {
         return Spans.ofSeconds(seconds);
@@ -69,8 +71,7 @@ abstract class Incident {
 
     /** An empty bucket, and no machine running yet. */
     void build(int boxes, int edges, int hostnames, Settings settings, Set<StoreQuirk> quirks) {
-        var world =
-                new World(Long.getLong("seed", 7), System.getProperty("trace") == null ? null : System.out::println);
+        var world = new World(Long.getLong("seed", 7), trace);
         fleet = new SimulatedFleet(
                 world, FleetSpec.of(boxes, edges, hostnames, CatalogHead.MAX_SLOTS, settings, quirks));
         history = Checker.installAll(fleet);
