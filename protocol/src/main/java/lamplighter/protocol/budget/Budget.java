@@ -124,15 +124,20 @@ public final class Budget {
     }
 
     private double spareRate() {
-        if (!health.strained(context.now())) {
-            return timings.get().spareRate();
+        Timings fleet = timings.get();
+        LocalTick now = context.now();
+        boolean throttled = health.throttling(now) && health.throttledLately(now);
+        if (!throttled && !health.isSlow()) {
+            return fleet.spareRate();
         }
         // The deaths of an outage must be known soon after it, so the fleet is then polling closely, and listing too.
-        Timings fleet = timings.get();
         boolean polling = !context.elapsed(health.returnedAt(), Deadlines.KNOWN_AFTER_OUTAGE);
-        boolean refused = health.choked() && health.lastFailure() != null;
-        return fleet.brownOutRate(polling ? fleet.closePoll().dividedBy(2) : fleet.rosterPoll())
-                * (refused ? WHILE_CHOKED : 1);
+        double rate = fleet.brownOutRate(polling ? fleet.closePoll().dividedBy(2) : fleet.rosterPoll());
+        if (health.choked() && health.lastFailure() != null) {
+            return rate * WHILE_CHOKED;
+        }
+        // A prompt bucket may be refusing only the fleet's own burst, and a brown-out leaves a large fleet almost nothing.
+        return health.isSlow() || polling ? rate : Math.max(rate, fleet.spareRate() / 3);
     }
 
     private double fairShare() {
