@@ -48,9 +48,9 @@ public record Timings(Settings settings, int boxes) {
      * A larger fleet beats less often, and its lease grows by twice as much: once for the period, and once because its
      * beats take that long to pass the throttle after an outage. Beyond this period, the lease is in proportion again.
      */
-    private static final double LONGEST_STRETCHED_PERIOD_SECONDS = 2.7;
+    private static final double LONGEST_STRETCHED_PERIOD_SECONDS = 2.8;
 
-    private static final double BUDGET_SHARE_OF_BEATS = 0.372;
+    private static final double BUDGET_SHARE_OF_BEATS = 0.359;
     /** As a share of the lease. */
     private static final double THROTTLED_BEAT_PERIOD = 0.3;
 

@@ -1,9 +1,7 @@
 package lamplighter.protocol.ownership;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +9,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.budget.Budget;
 import lamplighter.protocol.cluster.BoxState;
@@ -38,10 +38,6 @@ public final class Holdings {
 
     private static final Duration STUCK = Duration.ofSeconds(15);
 
-    /** Of the slots that one epoch opens to all. It is more than most boxes hold, so one death's are all tried by every box. */
-    private static final int MOST_OPEN_TRIED = 32;
-
-    private static final Duration STANDBY_FIRST = Duration.ofSeconds(2);
 
     /** The owner reads the roster and writes the release, and some calls are slow. */
     private static final int RELEASE_IN_CALLS = 4;
@@ -55,6 +51,7 @@ public final class Holdings {
     private final Apps apps;
     private final Host host;
     private final Budget budget;
+    private final OpenSlots openSlots;
     private final SlotReads reads;
     private final CommitConfirmer commitConfirmer;
     private final Preparation preparation;
@@ -82,8 +79,9 @@ public final class Holdings {
         this.host = host;
         reconciled = known;
         budget = new Budget(context, () -> follower.roster().timings(), host::leaseRunning);
+        openSlots = new OpenSlots(context, this::claimIfOpen);
         reads = new SlotReads(context, follower);
-        commitConfirmer = new CommitConfirmer(context, follower);
+        commitConfirmer = new CommitConfirmer(budget.as(Priority.COMMIT), follower);
         preparation = new Preparation(context, apps);
         heirRequests = new HeirRequests(context, follower);
     }
@@ -138,7 +136,10 @@ public final class Holdings {
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);
         claimMoved(roster, moves);
-        standBy(roster, standbys);
+        IntStream.of(standbys)
+                .filter(slot -> roster.standbyNumber(slot) == self.number())
+                .forEach(slot -> claimIfDue(slot, Claim::queue));
+        openSlots.follow(roster, moves, standbys);
         if (requests > 0) {
             int releases = (int) held.keySet().stream()
                     .filter(slot -> !ownership.shouldHold(slot))
@@ -171,22 +172,6 @@ public final class Holdings {
                 claimIfDue(move.slot(), claim -> claim.startAfter(releaser.asOwner(), expected));
             }
         }
-    }
-
-    private void standBy(Roster roster, int[] slots) {
-        var open = new ArrayList<Integer>();
-        for (int slot : slots) {
-            if (roster.standbyNumber(slot) == self.number()) {
-                claimIfDue(slot, Claim::queue);
-            } else if (roster.isOpenToAll(slot)) {
-                open.add(slot);
-            }
-        }
-        Collections.shuffle(open, context.random());
-        // Later than the standby, which edges tell at once, and spread out, so that few boxes race for a slot.
-        open.stream()
-                .limit(MOST_OPEN_TRIED)
-                .forEach(slot -> context.after(context.jitter(STANDBY_FIRST), () -> claimIfOpen(slot)));
     }
 
     private void claimIfOpen(int slot) {
