@@ -17,6 +17,9 @@ import lamplighter.protocol.roster.Roster;
  * take a slot from a member (rule 9), so a false alarm costs only the reads.
  */
 public final class Standbys {
+    /** Of the spare rate, for the standbys to read the roster in. Beyond that, slots get none. */
+    private static final double READERS_SECONDS = 0.3;
+
     private Standbys() {}
 
     /**
@@ -31,6 +34,11 @@ public final class Standbys {
         if (silent.isEmpty() && roster.standbys() == null) {
             return new int[0];
         }
+        // Each standby reads the roster once more than an heir would. Where it has few slots, that costs what it saves.
+        double affordable = READERS_SECONDS * roster.timings().spareRate();
+        long room = roster.members().size() - silent.size() <= affordable
+                ? Long.MAX_VALUE
+                : (long) affordable - roster.standbysSince(Roster.EMPTY).count();
         IntStream.Builder pairs = IntStream.builder();
         IntStream.Builder needy = IntStream.builder();
         for (int slot = 0; slot < roster.slots(); slot++) {
@@ -39,7 +47,7 @@ public final class Standbys {
             Member standby = number == 0 ? null : roster.member(number);
             if (heir != null && !overdue.test(heir)) {
                 pairs.add(slot).add(0);
-            } else if (silent.contains(roster.heirNumber(slot)) && (standby == null || overdue.test(standby))) {
+            } else if (silent.contains(roster.heirNumber(slot)) && (standby == null || overdue.test(standby)) && (number != 0 || room-- > 0)) {
                 needy.add(slot);
             }
         }

@@ -26,6 +26,9 @@ final class BoxSessions {
      */
     private static final double SHARE_OF_SPARE = 0.7;
 
+    /** An heir that is told goes on to claim at least one slot. */
+    private static final double HINTS_SHARE_OF_SPARE = 0.5;
+
     private final BiFunction<Member, ProbePacer, BoxSession> sessionFor;
     private final Consumer<BoxSession> left;
     private final Map<Integer, BoxSession> sessions = new ConcurrentHashMap<>();
@@ -41,7 +44,7 @@ final class BoxSessions {
         this.left = left;
         DoubleSupplier rate = () -> SHARE_OF_SPARE * roster.timings().spareRate();
         unstarted = new RateLimitedQueue<>(context, rate, BoxSession::start);
-        untold = new RateLimitedQueue<>(context, rate, session -> session.concern(roster.epoch()));
+        untold = new RateLimitedQueue<>(context, () -> HINTS_SHARE_OF_SPARE * roster.timings().spareRate(), session -> session.concern(roster.epoch()));
     }
 
     /** Any thread may ask. */

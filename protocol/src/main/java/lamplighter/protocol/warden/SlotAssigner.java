@@ -3,6 +3,7 @@ package lamplighter.protocol.warden;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.detection.BeatScanner;
 import lamplighter.protocol.detection.BeatTable;
@@ -27,6 +28,7 @@ final class SlotAssigner {
     private final Rebalancer rebalancer;
 
     private LocalTick lastJoin;
+    private LocalTick standbysChangedAt = LocalTick.LONG_AGO;
     private @Nullable LocalTick settlingSince;
     private int admissions;
 
@@ -62,10 +64,12 @@ final class SlotAssigner {
 
     /** The standbys to write along with a change that leads to this roster. */
     int[] standbys(Roster next) {
-        if (context.bucketHealth().choked()) {
+        if (context.bucketHealth().choked() || !context.elapsed(standbysChangedAt, Timings.BACKUPS_LISTING)) {
             return new int[0];
         }
-        return Standbys.changes(next, Fitness.of(next, table::isOverdue), table::isSuspect, table::isOverdue);
+        int[] changes = Standbys.changes(next, Fitness.of(next, table::isOverdue), table::isSuspect, table::isOverdue);
+        standbysChangedAt = changes.length == 0 ? standbysChangedAt : context.now();
+        return changes;
     }
 
     /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */
