@@ -63,7 +63,9 @@ final class RosterPolling {
         Timings timings = follower.roster().timings();
         // The whole fleet polls closely at once, so it backs off as calls fail, or it would crowd out the seal itself.
         // A few refusals in a row are only bad luck, and must not send one box to sleep through its deadline.
-        double served = Math.max(context.bucketHealth().choked() ? 0.1 : 0.7, 1 - context.bucketHealth().failingShare());
+        double served = Math.max(
+                context.bucketHealth().choked() ? 0.1 : 0.7,
+                1 - context.bucketHealth().failingShare());
         Duration close = Spans.min(timings.rosterPoll(), Spans.times(timings.closePoll(), 1 / (served * served)));
         LocalTick at = last.plus(Spans.times(period(timings, close), 1 - phase / 10));
         if (follower.damage() == null && !isHeldBack()) {

@@ -136,7 +136,8 @@ public final class Budget {
         if (health.choked() && health.lastFailure() != null) {
             return rate * WHILE_CHOKED;
         }
-        // A prompt bucket may be refusing only the fleet's own burst, and a brown-out leaves a large fleet almost nothing.
+        // A prompt bucket may be refusing only the fleet's own burst, and a brown-out leaves a large fleet almost
+        // nothing.
         return health.isSlow() || polling ? rate : Math.max(rate, fleet.spareRate() / 3);
     }
 

@@ -10,9 +10,9 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.budget.Budget;
+import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.InitialBindings;
@@ -37,7 +37,6 @@ public final class Holdings {
     }
 
     private static final Duration STUCK = Duration.ofSeconds(15);
-
 
     /** The owner reads the roster and writes the release, and some calls are slow. */
     private static final int RELEASE_IN_CALLS = 4;

@@ -47,7 +47,9 @@ final class OpenSlots {
         Collections.shuffle(open, context.random());
         // Twice what a box holds, so that every box tries all the slots of one death.
         open.stream()
-                .limit(2L * Math.ceilDiv(roster.slots(), Math.max(1, roster.members().size())))
+                .limit(2L
+                        * Math.ceilDiv(
+                                roster.slots(), Math.max(1, roster.members().size())))
                 .forEach(slot -> context.after(context.jitter(STANDBY_FIRST), () -> tryToClaim.accept(slot)));
     }
 }

@@ -47,7 +47,9 @@ public final class Standbys {
             Member standby = number == 0 ? null : roster.member(number);
             if (heir != null && !overdue.test(heir)) {
                 pairs.add(slot).add(0);
-            } else if (silent.contains(roster.heirNumber(slot)) && (standby == null || overdue.test(standby)) && (number != 0 || room-- > 0)) {
+            } else if (silent.contains(roster.heirNumber(slot))
+                    && (standby == null || overdue.test(standby))
+                    && (number != 0 || room-- > 0)) {
                 needy.add(slot);
             }
         }

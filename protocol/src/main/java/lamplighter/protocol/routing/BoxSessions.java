@@ -44,7 +44,10 @@ final class BoxSessions {
         this.left = left;
         DoubleSupplier rate = () -> SHARE_OF_SPARE * roster.timings().spareRate();
         unstarted = new RateLimitedQueue<>(context, rate, BoxSession::start);
-        untold = new RateLimitedQueue<>(context, () -> HINTS_SHARE_OF_SPARE * roster.timings().spareRate(), session -> session.concern(roster.epoch()));
+        untold = new RateLimitedQueue<>(
+                context,
+                () -> HINTS_SHARE_OF_SPARE * roster.timings().spareRate(),
+                session -> session.concern(roster.epoch()));
     }
 
     /** Any thread may ask. */

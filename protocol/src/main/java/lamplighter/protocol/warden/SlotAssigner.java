@@ -3,10 +3,10 @@ package lamplighter.protocol.warden;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
-import lamplighter.protocol.Context;
 import lamplighter.protocol.detection.BeatScanner;
 import lamplighter.protocol.detection.BeatTable;
 import lamplighter.protocol.placement.Fitness;
@@ -67,7 +67,8 @@ final class SlotAssigner {
     /** The standbys to write along with a change that leads to this roster. */
     int[] standbys(Roster next) {
         BucketHealth health = context.bucketHealth();
-        // The leases of an outage's dead are over already, and on a slow bucket this write would hold up their departure.
+        // The leases of an outage's dead are over already, and on a slow bucket this write would hold up their
+        // departure.
         boolean sealsComeFirst = health.isSlow() && !context.elapsed(health.returnedAt(), Deadlines.KNOWN_AFTER_OUTAGE);
         if (sealsComeFirst || health.choked() || !context.elapsed(standbysChangedAt, Timings.BACKUPS_LISTING)) {
             return new int[0];
