@@ -22,7 +22,7 @@
 /* Timings.surely and Timings.atMost. A span of n by the box's clock may hold this many lost ticks. */
 #define lost(n)   ((n) / (SPAN - 1) + 1)
 #define surely(n) ((n) - (((n) + SPAN - 1) / SPAN))
-#ifndef WITHOUT_MARGIN_ON_THE_BEARING
+#ifndef WITHOUT_MARGIN_ON_THE_OFFSET
 #define atMost(n) ((n) + lost(n))
 #else
 #define atMost(n) (n)
@@ -43,7 +43,7 @@ Read boxRead, wardenRead;
 /* The revision that the box last read, and its beat. A beat may name several, but each is judged alone. */
 byte boxRevision, current;
 byte sentAt = NEVER;
-byte bearingRevision, bearingAfter;
+byte offsetRevision, offsetAfter;
 
 /* When the warden first saw each revision. */
 byte seen[REVISIONS + 1] = NEVER;
@@ -52,9 +52,9 @@ hidden byte r;
 
 /* RevisionClock.writtenBy */
 #ifndef WITHOUT_A_LATER_REVISION
-#define DATES(known) (bearingRevision < known)
+#define DATES(known) (offsetRevision < known)
 #else
-#define DATES(known) (bearingRevision <= known)
+#define DATES(known) (offsetRevision <= known)
 #endif
 
 active proctype SealedNeverServes() {
@@ -63,7 +63,7 @@ active proctype SealedNeverServes() {
         sentAt != NEVER;
         for (r : 1 .. REVISIONS) {
             if
-            :: seen[r] != NEVER && DATES(r) && now >= seen[r] + atMost(bearingAfter) + LEASE ->
+            :: seen[r] != NEVER && DATES(r) && now >= seen[r] + atMost(offsetAfter) + LEASE ->
                 assert(boxNow >= sentAt + surely(LEASE))
             :: else
             fi
@@ -102,7 +102,7 @@ active proctype Box() {
         boxRead.shows > 0;
         printf("box sees revision %d\n", boxRead.shows);
         boxRevision = boxRead.shows;
-#ifndef WITHOUT_BEARING_FROM_THE_READS_START
+#ifndef WITHOUT_OFFSET_FROM_THE_READS_START
         current = boxRead.began;
 #else
         current = boxNow;
@@ -113,11 +113,11 @@ active proctype Box() {
     :: d_step {
         sentAt == NEVER && boxRevision > 0 && boxRead.began == NEVER;
         sentAt = boxNow;
-        bearingRevision = boxRevision;
-        bearingAfter = boxNow - current;
+        offsetRevision = boxRevision;
+        offsetAfter = boxNow - current;
         boxRevision = 0;
         current = 0;
-        printf("box sends a beat, %d after a read of revision %d\n", bearingAfter, bearingRevision)
+        printf("box sends a beat, %d after a read of revision %d\n", offsetAfter, offsetRevision)
     }
     od
 }

@@ -5,7 +5,7 @@ import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import lamplighter.protocol.bucket.Bucket;
 import lamplighter.protocol.bucket.BucketHealth;
-import lamplighter.protocol.bucket.Turns;
+import lamplighter.protocol.bucket.RequestPermits;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
@@ -18,13 +18,13 @@ public record Context(
         Events events,
         BucketHealth bucketHealth,
         Decoder decoder,
-        Turns turns) {
+        RequestPermits permits) {
     public Context(Scheduler scheduler, Bucket bucket, RandomGenerator random, Events events) {
-        this(scheduler, bucket, random, events, new BucketHealth(), Json::decode, Turns.RESERVED);
+        this(scheduler, bucket, random, events, new BucketHealth(), Json::decode, RequestPermits.RESERVED);
     }
 
     /** The same, with calls that wait for these turns. */
-    public Context taking(Turns others) {
+    public Context taking(RequestPermits others) {
         return new Context(scheduler, bucket, random, events, bucketHealth, decoder, others);
     }
 

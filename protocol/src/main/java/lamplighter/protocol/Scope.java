@@ -10,7 +10,7 @@ public final class Scope {
     public Scope(Context outer) {
         var scoped = new WhileOpen(outer);
         context = new Context(
-                scoped, scoped, outer.random(), outer.events(), outer.bucketHealth(), outer.decoder(), outer.turns());
+                scoped, scoped, outer.random(), outer.events(), outer.bucketHealth(), outer.decoder(), outer.permits());
     }
 
     public Context context() {

@@ -26,7 +26,7 @@ public final class BoxesCommand extends ReportingCommand {
     protected int run() {
         Listing listing = await(context -> Listing.read(context, progress()));
         Map<String, Long> hostnames = listing.hostnames().stream()
-                .map(entry -> entry.standing().server())
+                .map(entry -> entry.slotStatus().server())
                 .filter(Objects::nonNull)
                 .collect(Collectors.groupingBy(Member::box, Collectors.counting()));
         var json = object();

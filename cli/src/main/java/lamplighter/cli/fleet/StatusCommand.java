@@ -110,7 +110,7 @@ public final class StatusCommand extends ReportingCommand {
                                                 status.reach().unreachedBy(edge).size()))));
         status.examples()
                 .forEach(dark -> summary.row(
-                        "Dark", dark.row().hostname() + ": " + dark.standing().whyDark()));
+                        "Dark", dark.row().hostname() + ": " + dark.slotStatus().whyDark()));
         status.boxes().stream()
                 .flatMap(box -> box.failingApps().stream()
                         .map(app -> "app %s on %s: %s".formatted(app.app(), box.name(), app.trouble())))

@@ -78,7 +78,7 @@ final class ListCommand extends ReportingCommand {
     }
 
     private static @Nullable String boxOf(Listing.Entry entry) {
-        Member server = entry.standing().server();
+        Member server = entry.slotStatus().server();
         return server == null ? null : server.box();
     }
 }

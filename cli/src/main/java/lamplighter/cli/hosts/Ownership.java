@@ -14,20 +14,20 @@ import org.jspecify.annotations.Nullable;
 /** The part that {@code hosts show} and {@code apps show} share: who serves it or why nobody does, and its last move. */
 record Ownership(AppReport report) {
     ObjectNode addTo(ObjectNode json) {
-        SlotStatus standing = report.standing();
-        Member server = standing.server();
+        SlotStatus slotStatus = report.slotStatus();
+        Member server = slotStatus.server();
         Binding binding = report.binding();
         json.put("box", server == null ? null : server.box())
                 .put("incarnation", server == null ? null : server.incarnation())
                 .put("address", server == null ? null : server.profile().address())
                 .put("generation", binding == null ? null : binding.generation())
                 .put("slot", report.rows().getFirst().slot())
-                .put("dark", standing.isDark() || trouble() != null);
+                .put("dark", slotStatus.isDark() || trouble() != null);
         if (trouble() != null) {
             json.put("why_dark", trouble()).putNull("dark_since");
         }
-        if (standing.isDark()) {
-            json.put("why_dark", standing.whyDark()).put("dark_since", Objects.toString(standing.since(), null));
+        if (slotStatus.isDark()) {
+            json.put("why_dark", slotStatus.whyDark()).put("dark_since", Objects.toString(slotStatus.since(), null));
         }
         if (binding != null && binding.generation() > 0) {
             json.putObject("last_move")
@@ -38,8 +38,8 @@ record Ownership(AppReport report) {
     }
 
     Table addTo(Table table) {
-        SlotStatus standing = report.standing();
-        Member server = standing.server();
+        SlotStatus slotStatus = report.slotStatus();
+        Member server = slotStatus.server();
         Binding binding = report.binding();
         if (server != null) {
             Profile profile = server.profile();
@@ -49,9 +49,9 @@ record Ownership(AppReport report) {
                 table.row("Dark", Objects.requireNonNull(trouble()));
             }
         } else {
-            table.row("Dark", standing.whyDark());
-            if (standing.since() != null) {
-                table.row("Dark since", Words.moment(standing.since(), report.now()));
+            table.row("Dark", slotStatus.whyDark());
+            if (slotStatus.since() != null) {
+                table.row("Dark since", Words.moment(slotStatus.since(), report.now()));
             }
         }
         table.row("Slot", report.rows().getFirst().slot());
@@ -63,6 +63,6 @@ record Ownership(AppReport report) {
     }
 
     private @Nullable String trouble() {
-        return report.standing().troubleOf(report.rows().getFirst().app());
+        return report.slotStatus().troubleOf(report.rows().getFirst().app());
     }
 }

@@ -62,7 +62,7 @@ final class BeatComposer {
                 now.since(born).toMillis(),
                 load,
                 witnesses,
-                follower.revisionClock().bearings(now),
+                follower.revisionClock().offsets(now),
                 null);
     }
 }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * All methods are for the protocol thread, unless they say otherwise.
  */
 public final class Box {
-    private static final Duration LAST_SEAL_PATIENCE = Duration.ofSeconds(3);
+    private static final Duration LAST_SEAL_TIMEOUT = Duration.ofSeconds(3);
 
     private final Context context;
     private final Profile profile;
@@ -224,7 +224,7 @@ public final class Box {
     private void sealAndStop(String incarnation, String cause, boolean crashed) {
         Context last = running.context();
         OwnSeal.seal(last, profile.box(), incarnation, cause, crashed, this::stop);
-        last.after(LAST_SEAL_PATIENCE, this::stop);
+        last.after(LAST_SEAL_TIMEOUT, this::stop);
     }
 
     private void stop() {

@@ -17,7 +17,7 @@ import lamplighter.protocol.time.LocalTick;
 /** Empties an incarnation whose agent was asked to stop: it waits for its turn, and then hands every slot over. */
 final class Drain {
     /** It waits this long for the roster to name other heirs, and as long for a lapse to end. */
-    private static final Duration PATIENCE = Duration.ofSeconds(8);
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
 
     /** It waits this long for its turn, which leaves time to hand over within the unit's 150 s. */
     private static final Duration LONGEST_QUEUE = Duration.ofMinutes(2);
@@ -43,7 +43,7 @@ final class Drain {
     }
 
     void proceed() {
-        if (incarnation.hasLapsedFor(PATIENCE)) {
+        if (incarnation.hasLapsedFor(LONGEST_WAIT)) {
             over.accept("it was asked to stop while the bucket was away");
         } else if (mayEmpty() && empty()) {
             over.accept("it was drained and shut down");
@@ -59,7 +59,7 @@ final class Drain {
         } else if (isQueued(member)) {
             return context.elapsed(began, LONGEST_QUEUE);
         }
-        return member.state() == BoxState.DRAINING || context.elapsed(began, PATIENCE);
+        return member.state() == BoxState.DRAINING || context.elapsed(began, LONGEST_WAIT);
     }
 
     /** Hands everything over, and says whether that is done. */

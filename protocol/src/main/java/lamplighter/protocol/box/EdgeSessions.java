@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The edges linked to one incarnation. It gives each its word: how long the lease runs, and which slots it holds. */
 final class EdgeSessions {
     /** What the sessions need from their incarnation. */
-    interface Speaker {
+    interface Source {
         LocalTick leaseUntil();
 
         Roster roster();
@@ -51,7 +51,7 @@ final class EdgeSessions {
     private final Scope scope;
     private final Context context;
     private final String incarnation;
-    private final Speaker speaker;
+    private final Source source;
     private final Debouncer flush;
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final RollCall rollCall;
@@ -59,11 +59,11 @@ final class EdgeSessions {
     private LocalTick toldUntil = LocalTick.LONG_AGO;
     private long newestCatalog = -1;
 
-    EdgeSessions(Scope scope, String incarnation, Speaker speaker) {
+    EdgeSessions(Scope scope, String incarnation, Source source) {
         this.scope = scope;
         this.context = scope.context();
         this.incarnation = incarnation;
-        this.speaker = speaker;
+        this.source = source;
         flush = new Debouncer(context, GATHER, this::flush);
         rollCall = new RollCall(context, new ForRollCall());
     }
@@ -99,7 +99,7 @@ final class EdgeSessions {
     }
 
     void leaseChanged() {
-        LocalTick until = speaker.leaseUntil();
+        LocalTick until = source.leaseUntil();
         Duration worthTelling =
                 Spans.min(WORTH_TELLING, until.leftAt(context.now()).dividedBy(3));
         if (until.isBefore(toldUntil) || !until.isBefore(toldUntil.plus(worthTelling))) {
@@ -108,7 +108,7 @@ final class EdgeSessions {
     }
 
     void tellAll() {
-        toldUntil = speaker.leaseUntil();
+        toldUntil = source.leaseUntil();
         sessions.forEach(session -> session.owed = true);
         flush.request();
     }
@@ -145,7 +145,7 @@ final class EdgeSessions {
 
         @Override
         public Roster roster() {
-            return speaker.roster();
+            return source.roster();
         }
 
         @Override
@@ -158,7 +158,7 @@ final class EdgeSessions {
 
         @Override
         public void reachChanged() {
-            speaker.reachChanged();
+            source.reachChanged();
         }
     }
 
@@ -173,7 +173,7 @@ final class EdgeSessions {
 
         Session(Link<ToEdge> link) {
             this.link = link;
-            speaker.holdings().forEach(holding -> changed.add(holding.slot()));
+            source.holdings().forEach(holding -> changed.add(holding.slot()));
         }
 
         @Override
@@ -224,7 +224,7 @@ final class EdgeSessions {
                     heardLast = this;
                     rollCall.heard(hello.edgeName(), asked.reach());
                 }
-                speaker.heard(hello.edge(), message);
+                source.heard(hello.edge(), message);
             }
         }
 
@@ -232,7 +232,7 @@ final class EdgeSessions {
             var held = new ArrayList<ToEdge.Held>();
             var dropped = new ArrayList<Integer>();
             for (int slot : changed) {
-                Holding holding = speaker.holding(slot);
+                Holding holding = source.holding(slot);
                 if (holding == null) {
                     dropped.add(slot);
                 } else {
@@ -241,14 +241,14 @@ final class EdgeSessions {
             }
             changed.clear();
             owed = false;
-            LocalTick until = speaker.leaseUntil();
+            LocalTick until = source.leaseUntil();
             long leaseMillis = context.now().isBefore(until)
                     ? Timings.surely(until.since(hintAt)).toMillis()
                     : 0;
             long bucketAge =
                     context.now().since(context.bucketHealth().answeredAt()).toMillis();
             link.send(new ToEdge.Word(
-                    hint, leaseMillis, speaker.roster().epoch(), held, dropped, bucketAge, newestCatalog));
+                    hint, leaseMillis, source.roster().epoch(), held, dropped, bucketAge, newestCatalog));
         }
     }
 }

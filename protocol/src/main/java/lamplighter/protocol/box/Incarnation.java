@@ -293,7 +293,7 @@ final class Incarnation {
         }
     }
 
-    private final class ForEdgeSessions implements EdgeSessions.Speaker {
+    private final class ForEdgeSessions implements EdgeSessions.Source {
         @Override
         public LocalTick leaseUntil() {
             return lease.until();

@@ -11,13 +11,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.bucket.Turns;
+import lamplighter.protocol.bucket.RequestPermits;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 
 /** A token bucket for one class of request. Work that has begun goes first, then hurried jobs, then the oldest. */
-final class Lane implements Turns {
+final class Lane implements RequestPermits {
     /** At this many, no job begins: a bucket that stops answering must not use up the node's sockets. */
     private static final int MOST_UNDER_WAY = 512;
 

@@ -15,7 +15,7 @@ import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pursues one conditional write until it is settled (rule 2): the same bytes are sent again until one copy is
+ * Repeats one conditional write until it is settled (rule 2): the same bytes are sent again until one copy is
  * acknowledged, or the key has left the version that they expect, after which no copy can land.
  *
  * <p>A refusal may answer a second copy whose first won, so it is followed by a read. Bodies are unique, and finding

@@ -67,7 +67,7 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
 
     private Scheduler.Timer start() {
         awaitingTurn = true;
-        context.turns().await(this::send);
+        context.permits().await(this::send);
         return this;
     }
 

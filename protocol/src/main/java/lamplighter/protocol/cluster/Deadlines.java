@@ -68,12 +68,12 @@ public record Deadlines(Timings timings, int slots) {
         var steps = new EnumMap<Step, Duration>(Step.class);
         steps.put(Step.BEAT_OVERDUE, Timings.beatPeriod(lease, !sound).plus(Timings.BEAT_SLACK));
         steps.put(Step.MARK_LATE, Timings.MARK_LATE);
-        steps.put(Step.FIRST_TAKEOVER, timings.patience(timings.boxes()));
+        steps.put(Step.FIRST_TAKEOVER, timings.takeoverDelay(timings.boxes()));
         Duration watchBegan = sum(steps, Step.FIRST_TAKEOVER).plus(listing);
         steps.put(
                 Step.SEAL_DUE,
                 Spans.max(Timings.MARK_PERIOD.plus(listing), lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
-        steps.put(Step.SECOND_TAKEOVER, timings.patience(timings.boxes()));
+        steps.put(Step.SECOND_TAKEOVER, timings.takeoverDelay(timings.boxes()));
         steps.put(Step.GRACE, grace);
         Duration unwatched = watchBegan.plus(lease).minus(sum(steps, Step.GRACE));
         steps.put(Step.REST_OF_THE_WATCH, sound ? Spans.max(Duration.ZERO, unwatched) : Duration.ZERO);

@@ -31,7 +31,7 @@ public record Timings(Settings settings, int boxes) {
     public static final Duration MARK_LATE = Duration.ofSeconds(5);
 
     /** The last box in rank takes over this long after the wardens' work is late. */
-    public static final Duration LONGEST_PATIENCE = Duration.ofSeconds(6);
+    public static final Duration LONGEST_TAKEOVER_DELAY = Duration.ofSeconds(6);
 
     /** The longest that a change to the roster waits for the heirs of the one before it. */
     public static final Duration LONGEST_BATCH = Duration.ofSeconds(2);
@@ -140,8 +140,8 @@ public record Timings(Settings settings, int boxes) {
      * How long a box of that rank, from 0, leaves late work to those before it. The number of boxes that have stepped in
      * doubles every 0.6 s, or faster in a fleet of over a thousand.
      */
-    public Duration patience(int rank) {
-        return Spans.times(LONGEST_PATIENCE, Math.min(1, Math.log1p(rank) / Math.log(Math.max(1024, boxes))));
+    public Duration takeoverDelay(int rank) {
+        return Spans.times(LONGEST_TAKEOVER_DELAY, Math.min(1, Math.log1p(rank) / Math.log(Math.max(1024, boxes))));
     }
 
     /** How long the bucket must have worked since a beat fell due, for every live box to have got one through. */

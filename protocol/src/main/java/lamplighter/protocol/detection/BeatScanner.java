@@ -20,7 +20,7 @@ import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
-/** The bucket calls of one spell of warden duty: lists the beats into the table, and reads or rewrites single ones. */
+/** The bucket calls of one period of warden duty: lists the beats into the table, and reads or rewrites single ones. */
 public final class BeatScanner {
     /** For the first warden. The others get less by their rank, so that all of them together make a few times as many. */
     private static final int MOST_CALLS = 256;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one takeover rule: a box does the wardens' work itself once the roster's {@link ProgressMark} shows that work to be
- * late by more than the patience of the box's rank. There is no election, and wardens hold no authority, so a needless
+ * late by more than the delay of the box's rank. There is no election, and wardens hold no authority, so a needless
  * takeover costs only requests.
  *
  * <p>Work is late when the mark has not been renewed, or a member that it names has outlived its due time. A new mark must
@@ -67,7 +67,7 @@ public final class Takeover {
     public LocalTick at() {
         LocalTick seal = sealDue();
         return (seal == null ? markDue() : markDue().orEarlier(seal))
-                .plus(timings().patience(rank()));
+                .plus(timings().takeoverDelay(rank()));
     }
 
     /** When the mark should have been renewed. An empty roster has no warden to wait for. */

@@ -49,8 +49,8 @@ public final class EdgeRegistration {
      * @param listed learns whether it has a place
      */
     public static void renew(Context context, EdgeProfile edge, Consumer<Boolean> listed) {
-        var enrolment = new EdgeRegistration(context, edge);
-        ReadModifyWrite.start(context, EdgeDirectory.KEY, enrolment::over, _ -> listed.accept(!enrolment.full));
+        var registration = new EdgeRegistration(context, edge);
+        ReadModifyWrite.start(context, EdgeDirectory.KEY, registration::over, _ -> listed.accept(!registration.full));
     }
 
     private Optional<Write> over(GetResult.@Nullable Found found) {

@@ -48,7 +48,7 @@ public record Beat(
         @Nullable WitnessTerm witnesses,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        List<RevisionClock.Bearing> sent,
+        List<RevisionClock.Offset> sent,
 
         @Nullable Verdict verdict) {
 

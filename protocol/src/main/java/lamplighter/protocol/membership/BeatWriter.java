@@ -63,7 +63,7 @@ public final class BeatWriter {
 
     private final LocalTick born;
 
-    private final SupersededBeats strays = new SupersededBeats();
+    private final SupersededBeats superseded = new SupersededBeats();
 
     private @Nullable ETag tag;
     private long sequence;
@@ -184,7 +184,7 @@ public final class BeatWriter {
     private void found(Beat beat, ETag foundTag) {
         if (!beat.incarnation().equals(incarnation)) {
             body.stopped("its name has passed to incarnation " + beat.incarnation());
-        } else if (beat.sequence() < acknowledgedSequence && !strays.contains(beat.sequence())) {
+        } else if (beat.sequence() < acknowledgedSequence && !superseded.contains(beat.sequence())) {
             body.wentBack("the beat of %s went back from number %d to %d"
                     .formatted(box, acknowledgedSequence, beat.sequence()));
         } else if (beat.verdict() != null) {
@@ -203,9 +203,9 @@ public final class BeatWriter {
         step.cancel();
         tag = newTag;
         if (acknowledgedSequence == 0) {
-            strays.add(0, landed); // A create can land twice, and a warden's seal of a missing beat is number 0.
+            superseded.add(0, landed); // A create can land twice, and a warden's seal of a missing beat is number 0.
         } else {
-            strays.add(acknowledgedSequence + 1, landed - 1);
+            superseded.add(acknowledgedSequence + 1, landed - 1);
         }
         boolean hasNews = landed < firstWithNews;
         acknowledgedSequence = landed;

@@ -1,4 +1,6 @@
 /**
- * One incarnation's beats: claiming the name, writing them, the lease that they allow, and sealing oneself.
+ * One incarnation's own side of membership. {@link NameClaim} waits until its name is free, {@link BeatWriter} writes
+ * its beats, {@link Lease} says whether it may serve, and {@link OwnSeal} ends it. Other boxes' beats are judged in
+ * {@code detection}.
  */
 package lamplighter.protocol.membership;

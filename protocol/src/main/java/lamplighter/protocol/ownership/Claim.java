@@ -23,7 +23,7 @@ import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An heir's pursuit of one slot (rule 9).
+ * An heir's attempt to own one slot (rule 9).
  *
  * <pre>
  * queued --> reading --owner released or left the roster--> writing --landed--> (a Holding)
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The first heir of a new slot may skip the read, given the roster's {@link InitialBindings}. A standby has read already by
  * the time that the owner leaves. If the binding has changed since, its write is refused, and it starts again.
  *
- * <p>A write is pursued until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
+ * <p>A write is repeated until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
  */
 final class Claim {
     private static final Duration FIRST_WAIT = Duration.ofMillis(300);

@@ -345,7 +345,7 @@ public final class Holding implements Tenure {
         ownership.over(this);
     }
 
-    /** Someone else has written the binding: an operator, whose amendment is taken up, or a new owner. */
+    /** Someone else has written the binding: an operator, whose change is taken up, or a new owner. */
     private void found(GetResult.@Nullable Found found) {
         Binding current = ownership.reads().check(slot(), found);
         if (found != null

@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class RevisionClock {
 
     /** Something happened at most this long after the start of a read that showed the revision. */
-    public record Bearing(long revision, long afterMillis) {}
+    public record Offset(long revision, long afterMillis) {}
 
     /** @param current when the last read that showed it began */
-    private record Landmark(long revision, LocalTick seen, StoreTime storeTime, LocalTick current) {
-        Bearing to(LocalTick event) {
-            return new Bearing(revision, event.since(current).toMillis() + 1);
+    private record SeenRevision(long revision, LocalTick seen, StoreTime storeTime, LocalTick current) {
+        Offset to(LocalTick event) {
+            return new Offset(revision, event.since(current).toMillis() + 1);
         }
 
         /** Whether the store's clock has kept pace with ours since then. */
@@ -45,14 +45,14 @@ public final class RevisionClock {
         }
     }
 
-    /** Every running box has polled since a landmark of this age was replaced, even across a change of wardens. */
+    /** Every running box has polled since a revision of this age was replaced, even across a change of wardens. */
     private static final Duration SEEN_BY_ALL = Duration.ofSeconds(30);
 
     private static final Duration LEAST_GAP = Duration.ofSeconds(1);
     private static final int KEPT = 128;
 
     /** Newest first. */
-    private final Deque<Landmark> landmarks = new ArrayDeque<>();
+    private final Deque<SeenRevision> revisions = new ArrayDeque<>();
 
     private long floor;
 
@@ -61,69 +61,67 @@ public final class RevisionClock {
     void read(RosterHead head, LocalTick began, LocalTick now, StoreTime storeNow) {
         if (head.floor() != floor) { // Before a recover, a revision's number may have been issued twice.
             floor = head.floor();
-            landmarks.clear();
+            revisions.clear();
         }
         var reading = new ClockReading(began, now, storeNow);
         if (lastReading != null && reading.showsAJumpSince(lastReading)) {
             // If ours stood still, every span across the jump is too short. If the store's stepped, it may step back.
-            landmarks.clear();
+            revisions.clear();
         }
         lastReading = reading;
         long revision = head.revision();
-        Landmark newest = landmarks.peekFirst();
+        SeenRevision newest = revisions.peekFirst();
         if (newest != null && revision == newest.revision()) {
-            landmarks.removeFirst();
-            landmarks.addFirst(new Landmark(revision, newest.seen(), newest.storeTime(), began));
+            revisions.removeFirst();
+            revisions.addFirst(new SeenRevision(revision, newest.seen(), newest.storeTime(), began));
         } else if (newest == null
                 || (revision > newest.revision()
                         && newest.seen().plus(LEAST_GAP).isBefore(now))) {
-            landmarks.addFirst(new Landmark(revision, now, storeNow, began));
-            if (landmarks.size() > KEPT) {
-                landmarks.removeLast();
+            revisions.addFirst(new SeenRevision(revision, now, storeNow, began));
+            if (revisions.size() > KEPT) {
+                revisions.removeLast();
             }
         }
     }
 
     /** Whether the store's clock is known to have kept pace with ours since it showed that time. */
     public boolean isSteadySince(StoreTime then, StoreTime storeNow, LocalTick now) {
-        return landmarks.stream()
-                .anyMatch(landmark ->
-                        landmark.storeTime().since(then).isNegative() && landmark.isSteadyUntil(now, storeNow));
+        return revisions.stream()
+                .anyMatch(known -> known.storeTime().since(then).isNegative() && known.isSteadyUntil(now, storeNow));
     }
 
     /** Dates this moment twice: closely, for a node that started lately, and from afar, for one that polls seldom. */
-    public List<Bearing> bearings(LocalTick now) {
-        var bearings = new ArrayList<Bearing>();
-        landmarks.stream()
-                .skip(landmarks.size() > 1 ? 1 : 0)
+    public List<Offset> offsets(LocalTick now) {
+        var offsets = new ArrayList<Offset>();
+        revisions.stream()
+                .skip(revisions.size() > 1 ? 1 : 0)
                 .findFirst()
-                .ifPresent(close -> bearings.add(close.to(now)));
-        landmarks.stream()
+                .ifPresent(close -> offsets.add(close.to(now)));
+        revisions.stream()
                 .skip(2)
-                .filter(landmark -> landmark.current().plus(SEEN_BY_ALL).isBefore(now))
+                .filter(known -> known.current().plus(SEEN_BY_ALL).isBefore(now))
                 .findFirst()
-                .ifPresent(old -> bearings.add(old.to(now)));
-        return bearings;
+                .ifPresent(old -> offsets.add(old.to(now)));
+        return offsets;
     }
 
     /**
-     * A moment by which an object that has just been read was both sent, on the evidence of its bearings, and stored, on
+     * A moment by which an object that has just been read was both sent, on the evidence of its offsets, and stored, on
      * that of its stamp. If they prove nothing, or the store's clock has stepped, that is now.
      */
-    public LocalTick writtenBy(List<Bearing> bearings, StoreTime stamped, StoreTime storeNow, LocalTick now) {
+    public LocalTick writtenBy(List<Offset> offsets, StoreTime stamped, StoreTime storeNow, LocalTick now) {
         LocalTick stored = now.minus(Timings.surely(storeNow.since(stamped))).plus(StoreTime.WOBBLE);
-        LocalTick sent = sentBy(bearings, storeNow, now);
+        LocalTick sent = sentBy(offsets, storeNow, now);
         return sent.orLater(stored).orEarlier(now);
     }
 
     /** The same for its sending alone. A write that lands late was sent long before it was stored. */
-    public LocalTick sentBy(List<Bearing> bearings, StoreTime storeNow, LocalTick now) {
+    public LocalTick sentBy(List<Offset> offsets, StoreTime storeNow, LocalTick now) {
         LocalTick sent = now;
-        for (Landmark landmark : landmarks) {
-            for (Bearing bearing : bearings) {
-                if (bearing.revision() < landmark.revision() && landmark.isSteadyUntil(now, storeNow)) {
-                    sent = sent.orEarlier(
-                            landmark.seen().plus(Timings.atMost(Duration.ofMillis(bearing.afterMillis()))));
+        for (SeenRevision known : revisions) {
+            for (Offset offset : offsets) {
+                if (offset.revision() < known.revision() && known.isSteadyUntil(now, storeNow)) {
+                    sent = sent.orEarlier(known.seen().plus(Timings.atMost(Duration.ofMillis(offset.afterMillis()))));
                 }
             }
         }

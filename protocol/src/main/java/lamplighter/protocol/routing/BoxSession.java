@@ -153,7 +153,7 @@ final class BoxSession {
             return;
         }
         boolean wasSuspected = silence.isSuspected();
-        silence.tick(pacer.extraPatience());
+        silence.tick(pacer.extraTicks());
         if (silence.isSuspected() && !wasSuspected) {
             listener.suspected(this);
         } else if (wasSuspected && !silence.isSuspected()) {
@@ -259,7 +259,7 @@ final class BoxSession {
                 links,
                 member,
                 hello,
-                TRIAL_TIMEOUT.plus(SilenceDetector.TICK.multipliedBy(pacer.extraPatience())),
+                TRIAL_TIMEOUT.plus(SilenceDetector.TICK.multipliedBy(pacer.extraTicks())),
                 succeeded -> {
                     ended.run();
                     if (succeeded) {

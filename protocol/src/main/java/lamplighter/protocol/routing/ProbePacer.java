@@ -68,7 +68,7 @@ final class ProbePacer {
     }
 
     /** In ticks. */
-    long extraPatience() {
+    long extraTicks() {
         return (long)
                 (TIMES_THE_EXCESS * Math.max(0, roundTripNanos - HEALTHY.toNanos()) / SilenceDetector.TICK.toNanos());
     }

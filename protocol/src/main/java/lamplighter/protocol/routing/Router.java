@@ -294,7 +294,7 @@ public final class Router implements Routing {
             return new Decision.Hold(Refusal.MOVING); // A word has changed both since the route was read.
         }
         boolean suspected = heedSuspicion && route.session().silence.isSuspected();
-        return switch (route.standing()) {
+        return switch (route.state()) {
             case HELD -> leaseRuns && !suspected ? null : silent(route.session());
             case LEAVING -> leaseRuns ? new Decision.Hold(Refusal.MOVING) : silent(route.session());
             case RELEASED ->

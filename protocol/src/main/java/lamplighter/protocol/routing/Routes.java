@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which box holds each slot, as the boxes themselves have said. A generation here never falls. Any thread may read. */
 final class Routes {
-    enum Standing {
+    enum State {
         HELD,
         /** Its owner has stopped admitting requests, and will release it. */
         LEAVING,
@@ -22,14 +22,14 @@ final class Routes {
         ORPHANED
     }
 
-    /** @param since when it came to stand so */
-    record Route(BoxSession session, long generation, long catalog, Standing standing, LocalTick since) {
-        Route standing(Standing next, LocalTick now) {
+    /** @param since when it entered that state */
+    record Route(BoxSession session, long generation, long catalog, State state, LocalTick since) {
+        Route state(State next, LocalTick now) {
             return new Route(session, generation, catalog, next, now);
         }
 
         boolean hasHolder() {
-            return standing == Standing.HELD || standing == Standing.LEAVING;
+            return state == State.HELD || state == State.LEAVING;
         }
     }
 
@@ -52,34 +52,34 @@ final class Routes {
         for (ToEdge.Held held : word.held()) {
             dropped.remove(held.slot());
             Route known = routes.get(held.slot());
-            Standing standing = held.leaving() ? Standing.LEAVING : Standing.HELD;
+            State state = held.leaving() ? State.LEAVING : State.HELD;
             // Words from two boxes can arrive in either order.
             boolean newer = known == null || held.generation() > known.generation();
             if (newer
                     || (known != null
                             && known.session().equals(session)
-                            && known.standing().compareTo(standing) < 0)) {
+                            && known.state().compareTo(state) < 0)) {
                 slots.add(held.slot());
-                put(held.slot(), new Route(session, held.generation(), held.catalog(), standing, now));
+                put(held.slot(), new Route(session, held.generation(), held.catalog(), state, now));
             }
         }
         for (int slot : dropped) {
             slots.remove(slot);
-            end(slot, session, Standing.RELEASED, now);
+            end(slot, session, State.RELEASED, now);
         }
     }
 
     /** Returns whether it left holding anything. */
     boolean memberLeft(BoxSession session, LocalTick now) {
         Set<Integer> slots = Objects.requireNonNullElse(slotsOf.remove(session), Set.of());
-        slots.forEach(slot -> end(slot, session, Standing.ORPHANED, now));
+        slots.forEach(slot -> end(slot, session, State.ORPHANED, now));
         return !slots.isEmpty();
     }
 
-    private void end(int slot, BoxSession session, Standing standing, LocalTick now) {
+    private void end(int slot, BoxSession session, State state, LocalTick now) {
         Route route = routes.get(slot);
         if (route != null && route.session().equals(session) && route.hasHolder()) {
-            put(slot, route.standing(standing, now));
+            put(slot, route.state(state, now));
         }
     }
 

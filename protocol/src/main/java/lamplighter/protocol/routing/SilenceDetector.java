@@ -33,7 +33,7 @@ final class SilenceDetector {
 
     private Duration lastRoundTrip = Duration.ZERO;
     private long allowance;
-    private long extraPatience;
+    private long extraTicks;
 
     /** A request is on its way to the box. Any thread may call. */
     void forwarded() {
@@ -55,7 +55,7 @@ final class SilenceDetector {
     }
 
     boolean isLasting() {
-        return sinceAsked >= LASTING_AFTER + allowance + 2 * extraPatience;
+        return sinceAsked >= LASTING_AFTER + allowance + 2 * extraTicks;
     }
 
     boolean owesReply() {
@@ -67,7 +67,7 @@ final class SilenceDetector {
     }
 
     boolean needsPing(int every) {
-        return owesReply() && sinceHeard >= every + extraPatience;
+        return owesReply() && sinceHeard >= every + extraTicks;
     }
 
     void asked() {
@@ -87,7 +87,7 @@ final class SilenceDetector {
 
     /** @param extra more ticks to wait, because every box is answering slowly */
     void tick(long extra) {
-        extraPatience = extra;
+        extraTicks = extra;
         sinceForwarded += sinceForwarded < 0 ? 0 : 1;
         sinceHeard++;
         if (forwarded) {
@@ -97,7 +97,7 @@ final class SilenceDetector {
         if (replied) {
             replied = false;
             heard();
-        } else if (sinceAsked >= 0 && ++sinceAsked >= SUSPECT_AFTER + allowance + extraPatience && !suspected) {
+        } else if (sinceAsked >= 0 && ++sinceAsked >= SUSPECT_AFTER + allowance + extraTicks && !suspected) {
             suspected = true;
         }
     }

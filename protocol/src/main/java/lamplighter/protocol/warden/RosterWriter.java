@@ -83,7 +83,7 @@ final class RosterWriter {
         Change change = membershipDiff.take(roster);
         // While another warden is writing, only a departure is worth making it lose a write.
         Duration turn =
-                roster.timings().patience(rank).plus(context.bucketHealth().resendAfter());
+                roster.timings().takeoverDelay(rank).plus(context.bucketHealth().resendAfter());
         if (!leading
                 && !renewMark
                 && requireNonNull(change.left()).isEmpty()
@@ -91,7 +91,7 @@ final class RosterWriter {
             return;
         }
         boolean placementDue = context.elapsed(placedAt, Timings.BACKUPS_LISTING)
-                && (leading || context.elapsed(epochSince, roster.timings().patience(rank)));
+                && (leading || context.elapsed(epochSince, roster.timings().takeoverDelay(rank)));
         if (change.size() > 0 || placementDue) {
             placedAt = context.now();
             change = change.withHeirs(assigner.heirs(roster, change, leading));

@@ -17,7 +17,7 @@ import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.witness.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
-/** One spell of warden duty: lists the beats, and after each piece of news lets the sealer and the roster's writer act. */
+/** One period of warden duty: lists the beats, and after each piece of news lets the sealer and the roster's writer act. */
 final class WardenLoop {
     /** News that arrives together is judged together. */
     private static final Duration GATHER = Duration.ofMillis(3);
@@ -105,7 +105,7 @@ final class WardenLoop {
         }
         table.rosterRead();
         Timings timings = follower.roster().timings();
-        LocalTick next = sealer.review(timings.grace(), timings.patience(actingRank()));
+        LocalTick next = sealer.review(timings.grace(), timings.takeoverDelay(actingRank()));
         alarm.cancel();
         alarm = next == null ? Scheduler.Timer.NONE : context.at(next, this::reviewSoon);
 
@@ -113,7 +113,7 @@ final class WardenLoop {
                 actingRank() == 0 ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD) : takeover.markDue();
         // A warden that can no longer list knows of no progress.
         boolean renewMark =
-                context.elapsed(markDue, timings.patience(rank)) && !context.elapsed(listedAt, Timings.MARK_LATE);
+                context.elapsed(markDue, timings.takeoverDelay(rank)) && !context.elapsed(listedAt, Timings.MARK_LATE);
         writer.review(actingRank(), renewMark);
     }
 }

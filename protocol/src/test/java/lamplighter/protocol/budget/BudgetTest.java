@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.Settings;
@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class BudgetTest {
     private static final Timings TIMINGS = new Timings(Settings.DEFAULT, 600);
 
-    private final Bench bench = new Bench(1);
-    private final Context context = bench.context("box");
+    private final TestWorld world = new TestWorld(1);
+    private final Context context = world.context("box");
     private final Budget budget = new Budget(context, () -> TIMINGS, () -> true);
 
     @Test
@@ -32,7 +32,7 @@ class BudgetTest {
 
     @Test
     void retriesPayToo() {
-        bench.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
         budget.fleetGiven(100_000, 100_000);
         read(Priority.CLAIM, 1000);
         budget.ownPart(1000, 0);
@@ -54,22 +54,22 @@ class BudgetTest {
         read(Priority.COMMIT, 200_000);
         assertThat(requestsIn(1)).isGreaterThan(TIMINGS.spareRate() / 2);
 
-        bench.failWith(new Failure(Failure.Kind.THROTTLED, "SlowDown"));
-        bench.runFor(ofSeconds(2));
-        bench.failWith(null);
+        world.failWith(new Failure(Failure.Kind.THROTTLED, "SlowDown"));
+        world.runFor(ofSeconds(2));
+        world.failWith(null);
 
         assertThat(context.bucketHealth().throttling(context.now())).isFalse();
         assertThat(requestsIn(5)).isBetween(1.0, 5 * TIMINGS.spareRate() / 600);
-        bench.runFor(ofSeconds(80));
+        world.runFor(ofSeconds(80));
         assertThat(requestsIn(1)).isGreaterThan(TIMINGS.spareRate() / 2);
     }
 
     @Test
     void aBucketThatGoesOnRefusingIsThrottling() {
         read(Priority.COMMIT, 1000);
-        bench.failWith(new Failure(Failure.Kind.THROTTLED, "SlowDown"));
+        world.failWith(new Failure(Failure.Kind.THROTTLED, "SlowDown"));
 
-        bench.runFor(ofSeconds(20));
+        world.runFor(ofSeconds(20));
 
         assertThat(context.bucketHealth().throttling(context.now())).isTrue();
     }
@@ -83,21 +83,21 @@ class BudgetTest {
         budget.enqueue(Priority.CLAIM, context.now(), _ -> begun.add("given up"))
                 .end();
 
-        bench.runFor(ofSeconds(5));
+        world.runFor(ofSeconds(5));
 
         assertThat(begun).containsExactly("wanted", "old", "new");
     }
 
     private void read(Priority priority, int objects) {
-        bench.store("key", new byte[1]);
+        world.store("key", new byte[1]);
         for (int i = 0; i < objects; i++) {
             budget.enqueue(priority, context.now(), job -> RetriedReads.object(job.context(), "key", _ -> job.end()));
         }
     }
 
     private double requestsIn(int seconds) {
-        bench.takeCalls();
-        bench.runFor(ofSeconds(seconds));
-        return bench.takeCalls().size();
+        world.takeCalls();
+        world.runFor(ofSeconds(seconds));
+        return world.takeCalls().size();
     }
 }

@@ -3,20 +3,20 @@ package lamplighter.protocol.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.bucket.Failure;
 import org.junit.jupiter.api.Test;
 
 class RetriedReadsTest {
     private static final Failure SLOW_DOWN = new Failure(Failure.Kind.THROTTLED, "503 SlowDown");
 
-    private final Bench bench = new Bench(1);
-    private final Context context = bench.context("box");
+    private final TestWorld world = new TestWorld(1);
+    private final Context context = world.context("box");
 
     @Test
     void aThrottledReadInsistsAndThenBacksOff() {
-        bench.failWith(SLOW_DOWN);
+        world.failWith(SLOW_DOWN);
         insist();
 
         assertThat(callsIn(3)).isGreaterThanOrEqualTo(12);
@@ -25,7 +25,7 @@ class RetriedReadsTest {
 
     @Test
     void aNodeThatIsRefusedMostCallsDoesNotInsist() {
-        bench.failWith(SLOW_DOWN);
+        world.failWith(SLOW_DOWN);
         var earlier = RetriedReads.object(context, "other", _ -> {});
         callsIn(30);
         earlier.cancel();
@@ -37,7 +37,7 @@ class RetriedReadsTest {
 
     @Test
     void anOutageIsNoCauseToInsist() {
-        bench.failWith(new Failure(Failure.Kind.UNAVAILABLE, "connection refused"));
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "connection refused"));
         insist();
 
         assertThat(callsIn(3)).isLessThanOrEqualTo(8);
@@ -48,8 +48,8 @@ class RetriedReadsTest {
     }
 
     private int callsIn(int seconds) {
-        bench.takeCalls();
-        bench.runFor(Duration.ofSeconds(seconds));
-        return bench.takeCalls().size();
+        world.takeCalls();
+        world.runFor(Duration.ofSeconds(seconds));
+        return world.takeCalls().size();
     }
 }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import lamplighter.protocol.Bench;
-import lamplighter.protocol.Desk;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.hosts.HostChanges;
@@ -16,13 +16,13 @@ import org.junit.jupiter.api.Test;
 class CatalogFollowerTest {
     private static final Duration A_POLL = Duration.ofSeconds(1);
 
-    private final Desk desk = new Desk(1, 64);
-    private final Bench bench = desk.bench;
+    private final TestCluster cluster = new TestCluster(1, 64);
+    private final TestWorld world = cluster.world;
 
     @Test
     void anExactNameWinsAndAWildcardCoversOneLabel() {
-        desk.add("*.shop.example", "any");
-        desk.add("www.shop.example", "www");
+        cluster.add("*.shop.example", "any");
+        cluster.add("www.shop.example", "www");
         CatalogFollower follower = follow();
 
         assertThat(follower.lookup("www.shop.example").app()).isEqualTo("www");
@@ -33,29 +33,29 @@ class CatalogFollowerTest {
 
     @Test
     void smallChangesCostNoPage() {
-        desk.add(Desk.numbered("a", 2000));
+        cluster.add(TestCluster.numbered("a", 2000));
         CatalogFollower follower = follow();
-        bench.takeCalls();
+        world.takeCalls();
 
-        desk.add("new.example", null);
-        desk.remove("a0.example");
-        bench.runFor(A_POLL);
+        cluster.add("new.example", null);
+        cluster.remove("a0.example");
+        world.runFor(A_POLL);
 
         assertThat(follower.lookup("new.example")).isNotNull();
         assertThat(follower.lookup("a0.example")).isNull();
         assertThat(follower.rows()).hasSize(2000);
-        assertThat(bench.takeCalls())
+        assertThat(world.takeCalls())
                 .filteredOn(call -> call.machine().equals("edge"))
                 .allMatch(call -> call.key().equals(CatalogHead.KEY));
     }
 
     @Test
     void deletingAnAppLeavesItsFormerHostnameAlone() {
-        desk.add("shop.example", "old");
+        cluster.add("shop.example", "old");
         CatalogFollower follower = follow();
-        desk.replace("shop.example", "new");
-        bench.await(desk.changes.deleteApp("old"));
-        bench.runFor(A_POLL);
+        cluster.replace("shop.example", "new");
+        world.await(cluster.changes.deleteApp("old"));
+        world.runFor(A_POLL);
 
         assertThat(follower.lookup("shop.example").app()).isEqualTo("new");
         assertThat(follow().lookup("shop.example").app()).isEqualTo("new");
@@ -63,36 +63,36 @@ class CatalogFollowerTest {
 
     @Test
     void aPageThatIsReplacedDuringTheLoadIsNoDamage() {
-        desk.add(Desk.numbered("a", 2000));
-        var reader = new CatalogReader(bench.context("slow"));
-        Catalog old = bench.await(reader.head());
-        bench.runFor(Duration.ofSeconds(11));
-        desk.add(Desk.numbered("b", 2000));
-        bench.await(desk.changes.tidied());
-        assertThat(bench.keys(PageRef.PREFIX))
+        cluster.add(TestCluster.numbered("a", 2000));
+        var reader = new CatalogReader(world.context("slow"));
+        Catalog old = world.await(reader.head());
+        world.runFor(Duration.ofSeconds(11));
+        cluster.add(TestCluster.numbered("b", 2000));
+        world.await(cluster.changes.tidied());
+        assertThat(world.keys(PageRef.PREFIX))
                 .doesNotContain(old.head().pages().getFirst().key());
 
-        assertThat(bench.await(reader.pages(old, PageRef.namePages(), null)).rows())
+        assertThat(world.await(reader.pages(old, PageRef.namePages(), null)).rows())
                 .hasSize(4000);
     }
 
     @Test
     void anOldDiskIsDamageEvenOnceItsVersionHasCaughtUp() {
-        Runnable restore = bench.backUp();
-        desk.add("lost.example", null);
+        Runnable restore = world.backUp();
+        cluster.add("lost.example", null);
         CatalogFollower follower = follow();
 
         restore.run();
-        bench.runFor(A_POLL);
+        world.runFor(A_POLL);
         assertThat(follower.damage()).contains("went back");
 
-        var unaware = new HostChanges(bench.context("unaware"));
-        Desk.numbered("a", 40).forEach(one -> bench.await(unaware.add(List.of(one), false, Progress.NONE)));
-        bench.runFor(A_POLL);
+        var unaware = new HostChanges(world.context("unaware"));
+        TestCluster.numbered("a", 40).forEach(one -> world.await(unaware.add(List.of(one), false, Progress.NONE)));
+        world.runFor(A_POLL);
         assertThat(follower.damage()).isNotNull();
 
-        desk.recover();
-        bench.runFor(A_POLL);
+        cluster.recover();
+        world.runFor(A_POLL);
         assertThat(follower.damage()).isNull();
         assertThat(follower.rows()).hasSize(40);
     }
@@ -100,32 +100,32 @@ class CatalogFollowerTest {
     @Test
     void aHeadThatIsGoneIsDamage() {
         CatalogFollower follower = follow();
-        bench.erase(CatalogHead.KEY);
-        bench.runFor(A_POLL);
+        world.erase(CatalogHead.KEY);
+        world.runFor(A_POLL);
 
         assertThat(follower.damage()).isEqualTo("catalog/head is missing");
     }
 
     @Test
     void aHeadThatTurnsOutToBeIntactEndsTheDamage() {
-        desk.add("shop.example", null);
+        cluster.add("shop.example", null);
         CatalogFollower follower = follow();
-        byte[] head = bench.body(CatalogHead.KEY);
-        bench.erase(CatalogHead.KEY);
-        bench.runFor(A_POLL);
+        byte[] head = world.body(CatalogHead.KEY);
+        world.erase(CatalogHead.KEY);
+        world.runFor(A_POLL);
         assertThat(follower.damage()).isNotNull();
 
-        bench.store(CatalogHead.KEY, head);
-        bench.runFor(A_POLL);
+        world.store(CatalogHead.KEY, head);
+        world.runFor(A_POLL);
 
         assertThat(follower.damage()).isNull();
     }
 
     @Test
     void aMissingPageIsNeverTakenForAnEmptyOne() {
-        desk.add(Desk.numbered("a", 2000));
-        String key = desk.head().pages().getFirst().key();
-        bench.erase(key);
+        cluster.add(TestCluster.numbered("a", 2000));
+        String key = cluster.head().pages().getFirst().key();
+        world.erase(key);
 
         CatalogFollower follower = follow();
 
@@ -135,32 +135,32 @@ class CatalogFollowerTest {
 
     @Test
     void aBoxReadsOnlyItsSlotsAndAnswersFromThemInAnOutage() {
-        desk.add(Desk.numbered("a", 1280));
-        var rows = new SlotRows(bench.context("box"));
-        bench.takeCalls();
+        cluster.add(TestCluster.numbered("a", 1280));
+        var rows = new SlotRows(world.context("box"));
+        world.takeCalls();
 
-        assertThat(bench.await(rows.read(Set.of(3, 5))))
+        assertThat(world.await(rows.read(Set.of(3, 5))))
                 .hasSize(40)
                 .allMatch(row -> row.slot() == 3 || row.slot() == 5);
-        assertThat(bench.await(rows.read(Set.of(3)))).hasSize(20);
-        assertThat(bench.takeCalls())
+        assertThat(world.await(rows.read(Set.of(3)))).hasSize(20);
+        assertThat(world.takeCalls())
                 .filteredOn(call -> call.machine().equals("box"))
                 .hasSize(3);
 
-        desk.remove("a3.example");
-        bench.runFor(A_POLL);
-        assertThat(bench.await(rows.read(Set.of(3, 5)))).hasSize(39);
+        cluster.remove("a3.example");
+        world.runFor(A_POLL);
+        assertThat(world.await(rows.read(Set.of(3, 5)))).hasSize(39);
 
-        bench.failWith(new Failure(Failure.Kind.UNAVAILABLE, "no route"));
-        bench.runFor(A_POLL);
-        assertThat(bench.await(rows.read(Set.of(3, 5)))).hasSize(39);
-        assertThatThrownBy(() -> bench.await(rows.read(Set.of(6)))).hasMessageContaining("cannot be read");
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "no route"));
+        world.runFor(A_POLL);
+        assertThat(world.await(rows.read(Set.of(3, 5)))).hasSize(39);
+        assertThatThrownBy(() -> world.await(rows.read(Set.of(6)))).hasMessageContaining("cannot be read");
     }
 
     private CatalogFollower follow() {
-        var follower = new CatalogFollower(bench.context("edge"), () -> {});
+        var follower = new CatalogFollower(world.context("edge"), () -> {});
         follower.start();
-        bench.runUntil(() -> follower.version() >= 0 || follower.damage() != null);
+        world.runUntil(() -> follower.version() >= 0 || follower.damage() != null);
         return follower;
     }
 }

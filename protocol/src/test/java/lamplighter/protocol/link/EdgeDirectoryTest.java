@@ -6,26 +6,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.time.LocalTick;
 import org.junit.jupiter.api.Test;
 
 class EdgeDirectoryTest {
-    private final Bench bench = new Bench(1);
-    private final Context box = bench.context("box");
+    private final TestWorld world = new TestWorld(1);
+    private final Context box = world.context("box");
     private final EdgeDirectory directory = new EdgeDirectory(box);
 
     private boolean check(String key) {
         var verdict = new CompletableFuture<Boolean>();
         directory.check(key, verdict::complete);
-        return bench.await(verdict);
+        return world.await(verdict);
     }
 
     private List<LocalTick> boxReads() {
-        return bench.takeCalls().stream()
+        return world.takeCalls().stream()
                 .filter(call -> call.machine().equals("box"))
-                .map(Bench.Call::at)
+                .map(TestWorld.Call::at)
                 .toList();
     }
 
@@ -34,8 +34,8 @@ class EdgeDirectoryTest {
         List<LocalTick> reads = new ArrayList<>();
         for (String name : List.of("a", "b", "c")) {
             var published = new CompletableFuture<Boolean>();
-            EdgeRegistration.renew(bench.context(name), new EdgeProfile(name, "p", "key-" + name), published::complete);
-            bench.await(published);
+            EdgeRegistration.renew(world.context(name), new EdgeProfile(name, "p", "key-" + name), published::complete);
+            world.await(published);
             assertThat(check("key-" + name)).isTrue();
             reads.addAll(boxReads());
         }
@@ -46,8 +46,8 @@ class EdgeDirectoryTest {
     @Test
     void strangersCostOneReadASecond() {
         var published = new CompletableFuture<Boolean>();
-        EdgeRegistration.renew(bench.context("a"), new EdgeProfile("a", "p", "key-a"), published::complete);
-        bench.await(published);
+        EdgeRegistration.renew(world.context("a"), new EdgeProfile("a", "p", "key-a"), published::complete);
+        world.await(published);
         LocalTick end = box.now().plus(Duration.ofMinutes(1));
         while (box.now().isBefore(end)) {
             assertThat(check("stranger")).isFalse();

@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.Desk;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.operator.apps.AppMove;
 import lamplighter.protocol.operator.apps.AppRestart;
@@ -28,19 +28,19 @@ class TransientErrorsTest {
     private static final String APP = "a0.example";
     private static final Duration LIMIT = Duration.ofMinutes(2);
 
-    private final Desk desk = new Desk(1, 4);
+    private final TestCluster cluster = new TestCluster(1, 4);
 
     @Test
     void everyCommandSurvivesAnErrorOnEachOfItsCalls() {
-        desk.startBoxes("a", "b");
+        cluster.startBoxes("a", "b");
         String id = survives(context -> Init.run(context, 4)).cluster();
-        desk.bench.store(Cluster.KEY, Json.encode(new Cluster(1, id)));
+        cluster.world.store(Cluster.KEY, Json.encode(new Cluster(1, id)));
         assertThat(survives((Context context) -> FormatUpgrade.now(context, false)))
                 .isTrue();
-        assertThat(changes(hosts -> hosts.add(Desk.numbered("a", 600), false, Progress.NONE))
+        assertThat(changes(hosts -> hosts.add(TestCluster.numbered("a", 600), false, Progress.NONE))
                         .added())
                 .isEqualTo(600);
-        desk.settle();
+        cluster.settle();
 
         assertThat(survives(context -> Status.read(context, Progress.NONE)).allServed())
                 .isTrue();
@@ -75,8 +75,8 @@ class TransientErrorsTest {
     }
 
     private <T> T survives(Function<Context, CompletableFuture<T>> command) {
-        Set<String> failed = desk.bench.failEachOnce("command");
-        T result = desk.bench.await(command.apply(desk.bench.context("command")));
+        Set<String> failed = cluster.world.failEachOnce("command");
+        T result = cluster.world.await(command.apply(cluster.world.context("command")));
         assertThat(failed).isNotEmpty();
         return result;
     }

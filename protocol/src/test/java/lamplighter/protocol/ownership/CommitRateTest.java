@@ -10,8 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import lamplighter.protocol.Desk;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.bucket.Failure;
 import org.junit.jupiter.api.Test;
 
@@ -19,24 +19,24 @@ import org.junit.jupiter.api.Test;
 class CommitRateTest {
     private static final int SECONDS = 20;
 
-    private final Desk desk = new Desk(1, 1);
+    private final TestCluster cluster = new TestCluster(1, 1);
     private final List<Tenure.Commit> outcomes = new ArrayList<>();
     private final Map<String, Set<String>> statesStored = new HashMap<>();
 
     /** Each app commits a new state every millisecond, which is less than any write takes. */
     private void commitFlatOut(String... apps) {
         for (String app : apps) {
-            desk.add(app + ".example", app);
+            cluster.add(app + ".example", app);
         }
-        desk.startBoxes("a");
-        Tenure tenure = desk.serving(apps[0] + ".example");
-        desk.bench.takeCalls();
+        cluster.startBoxes("a");
+        Tenure tenure = cluster.serving(apps[0] + ".example");
+        cluster.world.takeCalls();
         for (int millis = 1; millis <= SECONDS * 1000; millis++) {
             for (String app : apps) {
                 tenure.commit(app, Integer.toString(millis).getBytes(UTF_8), outcomes::add);
             }
-            desk.bench.runFor(Duration.ofMillis(1));
-            Json.decode(desk.bench.body(Binding.key(0)), Binding.class)
+            cluster.world.runFor(Duration.ofMillis(1));
+            Json.decode(cluster.world.body(Binding.key(0)), Binding.class)
                     .orElseThrow()
                     .states()
                     .forEach((app, state) -> statesStored
@@ -49,31 +49,31 @@ class CommitRateTest {
     void anAppThatCommitsFlatOutCostsTenWritesASecondAndLosesNothing() {
         commitFlatOut("shop");
 
-        long writes = desk.bench.takeCalls().stream()
+        long writes = cluster.world.takeCalls().stream()
                 .filter(call -> call.kind().equals("put") && call.key().equals(Binding.key(0)))
                 .count();
         assertThat(writes).isBetween(9L * SECONDS, 10L * SECONDS);
-        desk.bench.runFor(Duration.ofSeconds(1));
+        cluster.world.runFor(Duration.ofSeconds(1));
         assertThat(outcomes).hasSize(SECONDS * 1000).containsOnly(Tenure.Commit.SAVED);
-        assertThat(desk.state("shop.example")).isEqualTo(Integer.toString(SECONDS * 1000));
+        assertThat(cluster.state("shop.example")).isEqualTo(Integer.toString(SECONDS * 1000));
     }
 
     @Test
     void aCommitIsStillBeingSavedAfterItsCallerIsToldUnknown() {
-        desk.add("shop.example", "shop");
-        desk.startBoxes("a");
-        Tenure tenure = desk.serving("shop.example");
-        desk.bench.failWith(new Failure(Failure.Kind.UNAVAILABLE, "away"));
+        cluster.add("shop.example", "shop");
+        cluster.startBoxes("a");
+        Tenure tenure = cluster.serving("shop.example");
+        cluster.world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "away"));
 
         tenure.commit("shop", "1".getBytes(UTF_8), outcomes::add);
 
         assertThat(tenure.isSaving("shop")).isTrue();
-        desk.bench.runFor(Duration.ofSeconds(21));
+        cluster.world.runFor(Duration.ofSeconds(21));
         assertThat(outcomes).containsExactly(Tenure.Commit.UNKNOWN);
         assertThat(tenure.isSaving("shop")).isTrue();
         assertThat(tenure.isSaving("blog")).isFalse();
-        desk.bench.failWith(null);
-        desk.bench.runUntil(() -> !tenure.isSaving("shop"));
+        cluster.world.failWith(null);
+        cluster.world.runUntil(() -> !tenure.isSaving("shop"));
         assertThat(tenure.state("shop")).asString(UTF_8).isEqualTo("1");
     }
 

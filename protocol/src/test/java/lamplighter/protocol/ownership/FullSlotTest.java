@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import lamplighter.protocol.Desk;
+import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Draining;
 import org.junit.jupiter.api.Test;
@@ -15,34 +15,34 @@ class FullSlotTest {
     private static final String FIRST = "a0.example";
     private static final byte[] LARGEST = new byte[Binding.MAX_STATE_BYTES];
 
-    private final Desk desk = new Desk(1, 1);
+    private final TestCluster cluster = new TestCluster(1, 1);
 
     @Test
     void aFullSlotRefusesToGrowAndStillCommitsAndMoves() {
-        desk.add(Desk.numbered("a", 3200));
-        desk.startBoxes("a");
-        Tenure tenure = desk.serving(FIRST);
+        cluster.add(TestCluster.numbered("a", 3200));
+        cluster.startBoxes("a");
+        Tenure tenure = cluster.serving(FIRST);
 
         List<CompletableFuture<Tenure.Commit>> outcomes = IntStream.range(0, 3200)
                 .mapToObj(n -> commit(tenure, "a" + n + ".example"))
                 .toList();
 
         assertThat(outcomes.stream()
-                        .map(desk.bench::await)
+                        .map(cluster.world::await)
                         .map(Tenure.Commit::name)
                         .distinct())
                 .containsExactly("SAVED", "FULL");
-        assertThat(desk.bench.await(commit(tenure, FIRST))).isEqualTo(Tenure.Commit.SAVED);
+        assertThat(cluster.world.await(commit(tenure, FIRST))).isEqualTo(Tenure.Commit.SAVED);
 
-        desk.startBoxes("b");
-        desk.bench.await(Draining.drain(desk.context, "a", Duration.ofMinutes(1), Progress.NONE));
-        assertThat(desk.bench
-                        .await(commit(desk.serving(FIRST), "a3199.example"))
+        cluster.startBoxes("b");
+        cluster.world.await(Draining.drain(cluster.context, "a", Duration.ofMinutes(1), Progress.NONE));
+        assertThat(cluster.world
+                        .await(commit(cluster.serving(FIRST), "a3199.example"))
                         .name())
                 .isEqualTo("FULL");
 
-        desk.bench.await(desk.changes.deleteApp("a1.example"));
-        assertThat(desk.bench.await(commit(desk.serving(FIRST), "a3199.example")))
+        cluster.world.await(cluster.changes.deleteApp("a1.example"));
+        assertThat(cluster.world.await(commit(cluster.serving(FIRST), "a3199.example")))
                 .isEqualTo(Tenure.Commit.SAVED);
     }
 

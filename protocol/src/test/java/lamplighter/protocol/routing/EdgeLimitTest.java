@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import lamplighter.protocol.Bench;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
 import org.junit.jupiter.api.Test;
@@ -20,16 +20,16 @@ import org.junit.jupiter.api.Test;
 class EdgeLimitTest {
     private static final int LIMIT = 256;
 
-    private record Edge(String key, Bench.Machine machine, EdgeKeyPublisher announcement) {}
+    private record Edge(String key, TestWorld.Machine machine, EdgeKeyPublisher publisher) {}
 
-    private final Bench bench = new Bench(1);
+    private final TestWorld world = new TestWorld(1);
 
     private Edge start(String name, String key) {
-        Bench.Machine machine = bench.machine(name);
-        var announcement = new EdgeKeyPublisher(machine.context(), new EdgeProfile(name, "p", key), () -> {});
-        announcement.begin();
-        bench.runUntil(() -> announcement.isPublished() || announcement.isRefused());
-        return new Edge(key, machine, announcement);
+        TestWorld.Machine machine = world.machine(name);
+        var publisher = new EdgeKeyPublisher(machine.context(), new EdgeProfile(name, "p", key), () -> {});
+        publisher.begin();
+        world.runUntil(() -> publisher.isPublished() || publisher.isRefused());
+        return new Edge(key, machine, publisher);
     }
 
     private Edge start(String name) {
@@ -41,7 +41,7 @@ class EdgeLimitTest {
     }
 
     private List<String> listedKeys() {
-        return Json.decode(bench.body(EdgeDirectory.KEY), EdgeDirectory.Listing.class).orElseThrow().edges().stream()
+        return Json.decode(world.body(EdgeDirectory.KEY), EdgeDirectory.Listing.class).orElseThrow().edges().stream()
                 .map(EdgeProfile::key)
                 .toList();
     }
@@ -49,7 +49,7 @@ class EdgeLimitTest {
     private void staysListed(List<Edge> edges, Duration span) {
         List<String> keys = edges.stream().map(Edge::key).sorted().toList();
         for (int second = 0; second < span.toSeconds(); second += 5) {
-            bench.runFor(ofSeconds(5));
+            world.runFor(ofSeconds(5));
             assertThat(listedKeys().stream().sorted().toList()).isEqualTo(keys);
         }
     }
@@ -57,15 +57,15 @@ class EdgeLimitTest {
     @Test
     void oneEdgeTooManyIsRefusedAtItsFirstReadAndDisplacesNobody() {
         List<Edge> edges = start(LIMIT);
-        assertThat(edges).allMatch(edge -> edge.announcement().isPublished());
-        bench.takeCalls();
+        assertThat(edges).allMatch(edge -> edge.publisher().isPublished());
+        world.takeCalls();
 
-        EdgeKeyPublisher extra = start("extra").announcement();
+        EdgeKeyPublisher extra = start("extra").publisher();
 
         assertThat(extra.isRefused()).isTrue();
-        assertThat(bench.takeCalls())
+        assertThat(world.takeCalls())
                 .filteredOn(call -> call.machine().equals("extra"))
-                .extracting(Bench.Call::kind)
+                .extracting(TestWorld.Call::kind)
                 .containsExactly("get");
         staysListed(edges, ofMinutes(15));
         assertThat(extra.isPublished()).isFalse();
@@ -77,10 +77,10 @@ class EdgeLimitTest {
         Edge extra = start("extra");
 
         edges.set(100, extra).machine().kill();
-        bench.runFor(ofMinutes(6));
+        world.runFor(ofMinutes(6));
 
-        assertThat(extra.announcement().isPublished()).isTrue();
-        assertThat(extra.announcement().isRefused()).isFalse();
+        assertThat(extra.publisher().isPublished()).isTrue();
+        assertThat(extra.publisher().isRefused()).isFalse();
         staysListed(edges, ofMinutes(1));
     }
 
@@ -91,7 +91,7 @@ class EdgeLimitTest {
         edges.get(7).machine().kill();
         edges.set(7, start("e7", "new-key"));
 
-        assertThat(edges.get(7).announcement().isPublished()).isTrue();
+        assertThat(edges.get(7).publisher().isPublished()).isTrue();
         staysListed(edges, ofMinutes(1));
     }
 
@@ -102,7 +102,7 @@ class EdgeLimitTest {
             Edge passing = start("passing" + n);
             assertThat(listedKeys()).contains(old.key(), passing.key()).hasSizeLessThanOrEqualTo(LIMIT);
             passing.machine().kill();
-            bench.runFor(ofSeconds(10));
+            world.runFor(ofSeconds(10));
         }
     }
 
@@ -111,7 +111,7 @@ class EdgeLimitTest {
         String full = IntStream.range(0, LIMIT)
                 .mapToObj("{\"name\":\"gone%d\",\"pool\":\"p\",\"key\":\"k\"}"::formatted)
                 .collect(Collectors.joining(",", "{\"write\":\"w\",\"edges\":[", "]}"));
-        bench.store(EdgeDirectory.KEY, full.getBytes(UTF_8));
+        world.store(EdgeDirectory.KEY, full.getBytes(UTF_8));
 
         start(3);
 
@@ -121,9 +121,9 @@ class EdgeLimitTest {
     @Test
     void aFewEdgesWriteOnceEach() {
         start(3);
-        bench.runFor(ofMinutes(9));
+        world.runFor(ofMinutes(9));
 
-        assertThat(bench.takeCalls())
+        assertThat(world.takeCalls())
                 .filteredOn(call -> call.kind().equals("put"))
                 .hasSize(3);
     }

@@ -5,24 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
-import lamplighter.protocol.Bench;
+import lamplighter.protocol.TestWorld;
 import org.junit.jupiter.api.Test;
 
 class RateLimitedQueueTest {
     @Test
     void aFewAreCalledAtOnceAndTheRestInTurnOnceEach() {
-        var bench = new Bench(1);
+        var world = new TestWorld(1);
         var called = new ArrayList<Integer>();
-        var trickle = new RateLimitedQueue<Integer>(bench.context("edge"), () -> 1000, called::add);
+        var queue = new RateLimitedQueue<Integer>(world.context("edge"), () -> 1000, called::add);
 
-        IntStream.range(0, 2000).forEach(trickle::add);
+        IntStream.range(0, 2000).forEach(queue::add);
         assertThat(called).hasSizeBetween(30, 100);
 
-        bench.runFor(Duration.ofSeconds(1));
+        world.runFor(Duration.ofSeconds(1));
         assertThat(called).hasSizeBetween(1000, 1100);
 
-        trickle.add(1500);
-        bench.runFor(Duration.ofSeconds(2));
+        queue.add(1500);
+        world.runFor(Duration.ofSeconds(2));
         assertThat(called).isEqualTo(IntStream.range(0, 2000).boxed().toList());
     }
 }

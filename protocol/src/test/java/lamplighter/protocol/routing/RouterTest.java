@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import lamplighter.protocol.Desk;
+import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.Link;
@@ -31,42 +31,44 @@ class RouterTest {
 
     @Test
     void aNewEdgeCallsTheBoxThatARequestWantsFirstAndThenAll() {
-        var desk = new Desk(1, 16);
-        desk.add("shop.example", null);
-        desk.startBoxes("a", "b", "c", "d");
+        var cluster = new TestCluster(1, 16);
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a", "b", "c", "d");
         List<Member> called = new ArrayList<>();
         Links links = (member, _) -> {
             called.add(member);
             return new Unanswered();
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        var router =
+                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
 
         router.start();
-        desk.bench.runUntil(router::isReady);
+        cluster.world.runUntil(router::isReady);
         assertThat(router.route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
-        desk.bench.runFor(Duration.ofMillis(200));
+        cluster.world.runFor(Duration.ofMillis(200));
         assertThat(called)
-                .containsExactly(router.roster().heir(desk.rows().getFirst().slot()));
+                .containsExactly(router.roster().heir(cluster.rows().getFirst().slot()));
 
-        desk.bench.runFor(Duration.ofSeconds(1));
+        cluster.world.runFor(Duration.ofSeconds(1));
         assertThat(called).containsExactlyInAnyOrderElementsOf(router.roster().members());
     }
 
     /** The last word ends the lease and drops the slot. Another thread must not see the first without the second. */
     @RepeatedTest(20)
     void aRequestThatMeetsTheLastWordOfADrainedBoxIsHeld() throws InterruptedException {
-        var desk = new Desk(1, 16);
-        desk.add("shop.example", null);
-        desk.startBoxes("a");
+        var cluster = new TestCluster(1, 16);
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a");
         List<LinkListener<ToEdge>> boxes = new ArrayList<>();
         Links links = (_, listener) -> {
             boxes.add(listener);
             return new Unanswered();
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        var router =
+                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
         router.start();
-        desk.bench.runUntil(() -> router.isReady() && !boxes.isEmpty());
-        var held = new ToEdge.Held(desk.rows().getFirst().slot(), 1, 0, false);
+        cluster.world.runUntil(() -> router.isReady() && !boxes.isEmpty());
+        var held = new ToEdge.Held(cluster.rows().getFirst().slot(), 1, 0, false);
         boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, 0L));
         assertThat(router.peek("shop.example")).isInstanceOf(Decision.Forward.class);
         var asking = new CountDownLatch(1);
@@ -88,22 +90,23 @@ class RouterTest {
 
     @Test
     void aPreloadedEdgeStaysUnknownUntilItStarts() {
-        var desk = new Desk(1, 16);
-        desk.add("shop.example", null);
+        var cluster = new TestCluster(1, 16);
+        cluster.add("shop.example", null);
         Links none = (_, _) -> {
             throw new AssertionError("the roster has no box");
         };
-        var router = new Router(desk.bench.context("edge"), new EdgeProfile("edge", "p", "key"), none, new NoProxy());
+        var router =
+                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), none, new NoProxy());
 
         router.preload();
-        desk.bench.runFor(Duration.ofSeconds(10));
+        cluster.world.runFor(Duration.ofSeconds(10));
         assertThat(router.catalog().lookup("shop.example")).isNotNull();
         assertThat(router.roster().epoch()).isPositive();
-        assertThat(desk.bench.keys(EdgeDirectory.KEY)).isEmpty();
+        assertThat(cluster.world.keys(EdgeDirectory.KEY)).isEmpty();
         assertThat(router.route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
 
         router.start();
-        desk.bench.runFor(Duration.ofSeconds(10));
+        cluster.world.runFor(Duration.ofSeconds(10));
         assertThat(router.isReady()).isTrue();
     }
 }

@@ -54,7 +54,7 @@ public final class Trial {
         }
     }
 
-    private static final Duration STORM = Duration.ofSeconds(200);
+    private static final Duration FAULTY_PERIOD = Duration.ofSeconds(200);
     private static final Duration CALM = Duration.ofSeconds(100);
     private static final Duration LAST_CHECK = Duration.ofSeconds(30);
     private static final int HOSTNAMES_ADDED_LATER = 10;
@@ -66,7 +66,7 @@ public final class Trial {
 
     private Trial(World world, Size size) {
         this.size = size;
-        this.random = world.forkDice();
+        this.random = world.forkRandom();
         this.fleet = new SimulatedFleet(world, size == Size.SMALL ? smallFleet() : referenceFleet());
         this.history = Checker.installAll(fleet);
     }
@@ -89,8 +89,8 @@ public final class Trial {
         var traffic = size == Size.SMALL
                 ? new Traffic(fleet, hostnames, random.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _, _) -> {})
                 : new Traffic(fleet, hostnames, 200, 1.1, 0.05, (_, _, _) -> {});
-        new FaultSchedule(fleet, history, STORM).brew(someKindsOfFault(), random.between(4, 24));
-        fleet.runFor(STORM);
+        new FaultSchedule(fleet, history, FAULTY_PERIOD).plan(someKindsOfFault(), random.between(4, 24));
+        fleet.runFor(FAULTY_PERIOD);
         heal();
         fleet.runFor(CALM.dividedBy(2));
         confirmTheDead();

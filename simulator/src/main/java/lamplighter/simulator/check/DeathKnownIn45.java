@@ -117,10 +117,10 @@ final class DeathKnownIn45 extends Checker {
     }
 
     private boolean hasHadAChanceToRead(BoxMachine box) {
-        long spell = box.inTouchSince();
+        long period = box.inTouchSince();
         boolean nothingWasLost =
-                spell == box.process().runningSince() && spell == firstInTouch.getOrDefault(box.agent(), spell);
-        return now() - spell >= (nothingWasLost ? FIRST_READ : READ_AFTER_A_CUT)
+                period == box.process().runningSince() && period == firstInTouch.getOrDefault(box.agent(), period);
+        return now() - period >= (nothingWasLost ? FIRST_READ : READ_AFTER_A_CUT)
                 || !box.agent().box().roster().members().isEmpty();
     }
 
@@ -132,13 +132,13 @@ final class DeathKnownIn45 extends Checker {
     private boolean canDate(BoxMachine box, IncarnationHistory dead) {
         long lastBeat = dead.lastBeatAt();
         long since = lastBeat - DEADLINE;
-        Map.Entry<Long, Long> spell =
+        Map.Entry<Long, Long> period =
                 spellsInTouch.getOrDefault(box, new TreeMap<>()).floorEntry(since);
         return history.firstBeatOf(dead.agent()) < lastBeat - TOO_YOUNG_TO_DATE
                 && !dead.isBeatLost()
                 && !forgot(box, lastBeat)
-                && spell != null
-                && spell.getValue() >= lastBeat - SECOND
+                && period != null
+                && period.getValue() >= lastBeat - SECOND
                 && !fleet.store().table().clockSteppedSince(since)
                 && fleet.boxes().stream().noneMatch(other -> other.clockStoodSince(since));
     }

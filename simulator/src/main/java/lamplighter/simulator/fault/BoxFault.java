@@ -76,59 +76,63 @@ public enum BoxFault implements Fault {
             case TWIN -> {
                 BoxMachine original = schedule.box();
                 BoxMachine twin = schedule.fleet.addTwin(original);
-                schedule.later(schedule.spell(5, 200), random.nextBoolean() ? twin::kill : original::kill);
+                schedule.later(schedule.faultLength(5, 200), random.nextBoolean() ? twin::kill : original::kill);
             }
-            case PAUSE -> schedule.box().pause(schedule.spell(0.5, 90));
-            case PAUSE_AGENT -> schedule.box().process().pause(schedule.spell(0.5, 90));
+            case PAUSE -> schedule.box().pause(schedule.faultLength(0.5, 90));
+            case PAUSE_AGENT -> schedule.box().process().pause(schedule.faultLength(0.5, 90));
             case PAUSE_IN_MID_TASK ->
-                schedule.trap(schedule.box(), box -> box.process().pause(schedule.spell(0.5, 90)));
+                schedule.trap(schedule.box(), box -> box.process().pause(schedule.faultLength(0.5, 90)));
             case LATE_GUARD -> {
                 BoxMachine box = schedule.box();
-                Duration spell = schedule.spell(0.5, 60);
-                box.agent().apps().delayGuard(spell);
+                Duration faultLength = schedule.faultLength(0.5, 60);
+                box.agent().apps().delayGuard(faultLength);
                 if (random.nextBoolean()) {
-                    schedule.later(random.seconds(0.1, 8), () -> box.process().pause(spell));
+                    schedule.later(random.seconds(0.1, 8), () -> box.process().pause(faultLength));
                 }
             }
-            case SUSPEND -> schedule.box().suspend(schedule.spell(0.5, 90));
+            case SUSPEND -> schedule.box().suspend(schedule.faultLength(0.5, 90));
             case DRIFT -> {
                 schedule.fleet.boxes().forEach(box -> drift(schedule, box));
                 schedule.fleet.edges().forEach(edge -> drift(schedule, edge));
             }
             case FAILING_HEALTH -> sicken(schedule, schedule.box());
             case FLEET_FAILING_HEALTH -> schedule.liveBoxes().forEach(box -> sicken(schedule, box));
-            case CUT_BUCKET -> schedule.box().uplink().cut(schedule.spell(0.5, 120));
+            case CUT_BUCKET -> schedule.box().uplink().cut(schedule.faultLength(0.5, 120));
             case CUT_POOL_FROM_BUCKET -> {
-                Duration spell = schedule.spell(0.5, 120);
-                schedule.pool().forEach(box -> box.uplink().cut(spell));
+                Duration faultLength = schedule.faultLength(0.5, 120);
+                schedule.pool().forEach(box -> box.uplink().cut(faultLength));
             }
             case CREDENTIALS_EXPIRE -> {
-                Duration spell = schedule.spell(0.5, 120);
+                Duration faultLength = schedule.faultLength(0.5, 120);
                 (random.nextBoolean() ? List.of(schedule.box()) : schedule.pool())
-                        .forEach(box -> box.uplink().reject(spell));
+                        .forEach(box -> box.uplink().reject(faultLength));
             }
             case SLOW_BUCKET ->
-                schedule.box().uplink().slow(schedule.named(random.seconds(0.1, 9)), schedule.spell(2, 120));
+                schedule.box().uplink().slow(schedule.named(random.seconds(0.1, 9)), schedule.faultLength(2, 120));
             case LATE_REQUESTS ->
                 schedule.box()
                         .uplink()
                         .delayRequests(
-                                schedule.named(random.oneOf(REQUESTS)), schedule.spell(1, 100), schedule.spell(1, 60));
+                                schedule.named(random.oneOf(REQUESTS)),
+                                schedule.faultLength(1, 100),
+                                schedule.faultLength(1, 60));
             case LATE_REPLIES ->
                 schedule.box()
                         .uplink()
                         .delayReplies(
-                                schedule.named(random.oneOf(REQUESTS)), schedule.spell(1, 15), schedule.spell(1, 60));
-            case CUT_EDGES -> schedule.box().isolate(schedule.spell(0.5, 120));
+                                schedule.named(random.oneOf(REQUESTS)),
+                                schedule.faultLength(1, 15),
+                                schedule.faultLength(1, 60));
+            case CUT_EDGES -> schedule.box().isolate(schedule.faultLength(0.5, 120));
             case CUT_EVERYTHING -> {
                 BoxMachine box = schedule.box();
-                box.isolate(schedule.spell(2, 60));
-                box.uplink().cut(schedule.spell(2, 60));
+                box.isolate(schedule.faultLength(2, 60));
+                box.uplink().cut(schedule.faultLength(2, 60));
             }
             case LONG_REQUESTS ->
-                oneOrAll(schedule).forEach(box -> box.agent().apps().holdLongRequests(schedule.spell(2, 60)));
+                oneOrAll(schedule).forEach(box -> box.agent().apps().holdLongRequests(schedule.faultLength(2, 60)));
             case STARTS_FAIL ->
-                oneOrAll(schedule).forEach(box -> box.agent().apps().failStarts(schedule.spell(2, 60)));
+                oneOrAll(schedule).forEach(box -> box.agent().apps().failStarts(schedule.faultLength(2, 60)));
             case SLOW_LINKS -> schedule.slowLinks(schedule.box());
         }
     }
@@ -165,7 +169,7 @@ public enum BoxFault implements Fault {
 
     private static void sicken(FaultSchedule schedule, BoxMachine box) {
         box.setHealthy(false);
-        schedule.later(schedule.spell(2, 120), () -> box.setHealthy(true));
+        schedule.later(schedule.faultLength(2, 120), () -> box.setHealthy(true));
     }
 
     private static void drift(FaultSchedule schedule, Machine machine) {

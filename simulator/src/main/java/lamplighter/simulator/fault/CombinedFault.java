@@ -30,23 +30,23 @@ public enum CombinedFault implements Fault {
         BoxMachine box = schedule.box();
         switch (this) {
             case DEAF_WHILE_TERMS_CHANGE -> {
-                Duration spell = schedule.spell(10, 40);
-                box.uplink().delayReplies("put beats/", spell, spell);
-                box.uplink().delayReplies("get beats/", spell, spell);
+                Duration faultLength = schedule.faultLength(10, 40);
+                box.uplink().delayReplies("put beats/", faultLength, faultLength);
+                box.uplink().delayReplies("get beats/", faultLength, faultLength);
                 changeTerms(schedule);
                 schedule.during(random.seconds(2, 8), () -> {
-                    box.isolate(schedule.spell(5, 30));
-                    box.uplink().cut(schedule.spell(5, 30));
+                    box.isolate(schedule.faultLength(5, 30));
+                    box.uplink().cut(schedule.faultLength(5, 30));
                 });
             }
             case LAST_VOUCH_LATE -> {
-                box.uplink().cut(schedule.spell(20, 40));
-                box.slowLinks(Duration.ZERO, random.seconds(0.5, 2.5), schedule.spell(10, 20));
-                schedule.during(random.seconds(2, 10), () -> box.isolate(schedule.spell(10, 30)));
+                box.uplink().cut(schedule.faultLength(20, 40));
+                box.slowLinks(Duration.ZERO, random.seconds(0.5, 2.5), schedule.faultLength(10, 20));
+                schedule.during(random.seconds(2, 10), () -> box.isolate(schedule.faultLength(10, 30)));
             }
             case SITE_SPLITS_OFF -> splitOff(schedule);
             case STAGGERED_RETURN -> {
-                Duration outage = schedule.spell(5, 60);
+                Duration outage = schedule.faultLength(5, 60);
                 machines(schedule).forEach(each -> each.uplink().cut(outage.plus(random.seconds(0, 20))));
             }
             case HEIR_SLEEPS_THROUGH -> {
@@ -54,11 +54,13 @@ public enum CombinedFault implements Fault {
                 List<BoxMachine> others = schedule.liveBoxes();
                 random.someOf(others, random.between(1, 2))
                         .forEach(heir -> schedule.trap(heir, point, 0, _ -> {
-                            Duration sleep = schedule.spell(5, 40);
+                            Duration sleep = schedule.faultLength(5, 40);
                             heir.process().pause(sleep);
                             schedule.during(sleep.minusMillis(1), () -> {
-                                heir.uplink().delayReplies("get roster", Duration.ofSeconds(3), schedule.spell(1, 3));
-                                heir.uplink().delayReplies("put beats/", Duration.ofSeconds(3), schedule.spell(1, 3));
+                                heir.uplink()
+                                        .delayReplies("get roster", Duration.ofSeconds(3), schedule.faultLength(1, 3));
+                                heir.uplink()
+                                        .delayReplies("put beats/", Duration.ofSeconds(3), schedule.faultLength(1, 3));
                             });
                         }));
                 box.kill();
@@ -73,16 +75,16 @@ public enum CombinedFault implements Fault {
     }
 
     private static void splitOff(FaultSchedule schedule) {
-        Duration spell = schedule.spell(20, 120);
+        Duration faultLength = schedule.faultLength(20, 120);
         double edgeShare = schedule.random.oneOf(List.of(0.5, 1.0));
         Map<Boolean, List<Machine>> sides = machines(schedule).stream()
                 .collect(Collectors.partitioningBy(
                         each -> schedule.random.chance(each instanceof BoxMachine ? 0.4 : edgeShare)));
         for (Machine lost : requireNonNull(sides.get(true))) {
-            lost.uplink().cut(spell);
+            lost.uplink().cut(faultLength);
             for (Machine other : requireNonNull(sides.get(false))) {
-                lost.cutPathTo(other, spell);
-                other.cutPathTo(lost, spell);
+                lost.cutPathTo(other, faultLength);
+                other.cutPathTo(lost, faultLength);
             }
         }
     }

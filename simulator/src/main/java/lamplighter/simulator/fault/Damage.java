@@ -46,11 +46,11 @@ public enum Damage implements Fault {
         switch (this) {
             case OLD_DISK -> {
                 Map<String, StoredObject> backup = table.backup();
-                schedule.later(schedule.spell(0.5, 100), () -> restore(schedule, backup));
+                schedule.later(schedule.faultLength(0.5, 100), () -> restore(schedule, backup));
             }
             case EMPTY_DISK -> restore(schedule, Map.of());
             case EMPTY_DISK_WHILE_SUSPENDED -> {
-                Duration sleep = schedule.spell(50, 120);
+                Duration sleep = schedule.faultLength(50, 120);
                 schedule.box().suspend(sleep);
                 restore(schedule, Map.of());
                 schedule.later(sleep.plus(schedule.random.seconds(0, 10)), () -> importAgain(schedule.fleet));
@@ -67,7 +67,7 @@ public enum Damage implements Fault {
                         harm(schedule, Beat.key(box.name()), schedule.random.chance(0.7));
                     }
                     if (schedule.random.nextBoolean()) {
-                        box.uplink().cut(schedule.spell(1, 30));
+                        box.uplink().cut(schedule.faultLength(1, 30));
                     }
                 });
             }
@@ -92,7 +92,7 @@ public enum Damage implements Fault {
 
     private static void restore(FaultSchedule schedule, Map<String, StoredObject> backup) {
         schedule.note(() -> "the store restarts with " + backup.size() + " objects of old");
-        schedule.fleet.store().goAway(schedule.spell(0.05, 20), false);
+        schedule.fleet.store().goAway(schedule.faultLength(0.05, 20), false);
         schedule.fleet.store().table().restore(backup);
         recoverLater(schedule);
     }
@@ -133,6 +133,7 @@ public enum Damage implements Fault {
         operator.noteDamage();
         // A bucket that has forgotten what it issued has only its clock to go by, so recover assumes a sound one.
         schedule.fleet.store().table().mendClock();
-        schedule.later(schedule.spell(2, 90), () -> operator.recover(command -> OperatorAct.meddle(schedule, command)));
+        schedule.later(
+                schedule.faultLength(2, 90), () -> operator.recover(command -> OperatorAct.meddle(schedule, command)));
     }
 }

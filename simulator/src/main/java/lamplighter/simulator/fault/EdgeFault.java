@@ -25,21 +25,21 @@ public enum EdgeFault implements Fault {
         switch (this) {
             case EDGE_RESTART -> {
                 edge.kill();
-                schedule.later(schedule.spell(0.1, 30), edge::start);
+                schedule.later(schedule.faultLength(0.1, 30), edge::start);
             }
             case EDGE_POWER_OFF -> powerOff(schedule, edge);
             case ALL_EDGES_DIE -> schedule.fleet.edges().forEach(each -> powerOff(schedule, each));
-            case EDGE_PAUSE -> edge.pause(schedule.spell(0.5, 60));
-            case EDGE_PAUSE_IN_MID_TASK -> schedule.trap(edge, caught -> caught.pause(schedule.spell(0.5, 60)));
-            case EDGE_SUSPEND -> edge.suspend(schedule.spell(0.5, 60));
-            case EDGE_CUT_BUCKET -> edge.uplink().cut(schedule.spell(1, 120));
-            case EDGE_CUT_BOXES -> edge.isolate(schedule.spell(0.5, 120));
+            case EDGE_PAUSE -> edge.pause(schedule.faultLength(0.5, 60));
+            case EDGE_PAUSE_IN_MID_TASK -> schedule.trap(edge, caught -> caught.pause(schedule.faultLength(0.5, 60)));
+            case EDGE_SUSPEND -> edge.suspend(schedule.faultLength(0.5, 60));
+            case EDGE_CUT_BUCKET -> edge.uplink().cut(schedule.faultLength(1, 120));
+            case EDGE_CUT_BOXES -> edge.isolate(schedule.faultLength(0.5, 120));
             case EDGE_SLOW_LINKS -> schedule.slowLinks(edge);
         }
     }
 
     private static void powerOff(FaultSchedule schedule, Machine edge) {
         edge.powerOff();
-        schedule.later(schedule.spell(5, 300), edge::start);
+        schedule.later(schedule.faultLength(5, 300), edge::start);
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The troubled part of a run. Faults come in clusters, and favour the boxes that matter at that moment: the warden, the
- * last claimant, the last victim. None outlasts the storm.
+ * last claimant, the last victim. None outlasts that part.
  */
 public final class FaultSchedule {
     /** Where a task can be caught, beside any point at all. */
@@ -54,7 +54,7 @@ public final class FaultSchedule {
         this.fleet = fleet;
         this.history = history;
         this.world = fleet.world();
-        this.random = world.forkDice();
+        this.random = world.forkRandom();
         this.end = world.now() + length.toNanos();
         world.timeline()
                 .at(end, () -> trapped.forEach(machine -> machine.process().removeTrap()));
@@ -72,7 +72,7 @@ public final class FaultSchedule {
     }
 
     /** Plans this many faults, of these kinds. */
-    public void brew(List<? extends Fault> kinds, int count) {
+    public void plan(List<? extends Fault> kinds, int count) {
         long at = world.now();
         for (int i = 0; i < count; i++) {
             at = random.nextBoolean() ? at + random.seconds(0.05, 20).toNanos() : end;
@@ -86,19 +86,19 @@ public final class FaultSchedule {
         }
     }
 
-    /** A length of time that ends with the storm, if not before. */
-    Duration spell(double leastSeconds, double mostSeconds) {
-        Duration spell = Spans.min(random.seconds(leastSeconds, mostSeconds), left());
-        note(() -> "for " + World.seconds(spell.toNanos()) + " s");
-        return spell;
+    /** A length of time that ends with the faulty period, if not before. */
+    Duration faultLength(double leastSeconds, double mostSeconds) {
+        Duration faultLength = Spans.min(random.seconds(leastSeconds, mostSeconds), left());
+        note(() -> "for " + World.seconds(faultLength.toNanos()) + " s");
+        return faultLength;
     }
 
-    /** Takes the step later, or as the storm ends. */
+    /** Takes the step later, or as the faulty period ends. */
     void later(Duration delay, Runnable step) {
         world.timeline().after(Spans.min(delay, left()), step);
     }
 
-    /** Takes the step later, unless the storm is over by then. */
+    /** Takes the step later, unless the faulty period is over by then. */
     void during(Duration delay, Runnable step) {
         if (delay.compareTo(left()) < 0) {
             world.timeline().after(delay, step);
@@ -138,7 +138,7 @@ public final class FaultSchedule {
     void slowLinks(Machine machine) {
         Duration extra = named(random.seconds(0.1, 5));
         int ways = random.nextInt(3);
-        machine.slowLinks(ways == 0 ? Duration.ZERO : extra, ways == 1 ? Duration.ZERO : extra, spell(2, 60));
+        machine.slowLinks(ways == 0 ? Duration.ZERO : extra, ways == 1 ? Duration.ZERO : extra, faultLength(2, 60));
     }
 
     <T> T named(T target) {

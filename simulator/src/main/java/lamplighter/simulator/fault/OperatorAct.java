@@ -49,7 +49,7 @@ public enum OperatorAct implements Fault {
             case DRAIN, EVICT -> {
                 String box = schedule.box().name();
                 meddle(schedule, this == DRAIN ? operator.drain(box) : operator.evict(box));
-                schedule.later(schedule.spell(5, 200), () -> operator.undrain(box));
+                schedule.later(schedule.faultLength(5, 200), () -> operator.undrain(box));
             }
             case SET_LEASE -> {
                 long millis = random.oneOf(List.of(0, 2, 4, 8, 12, 20)) * 1000L;
@@ -143,8 +143,9 @@ public enum OperatorAct implements Fault {
     static void meddle(FaultSchedule schedule, Command command) {
         switch (schedule.random.nextInt(6)) {
             case 0 -> schedule.trap(command, Machine::kill);
-            case 1 -> schedule.trap(command, caught -> caught.pause(schedule.spell(0.5, 60)));
-            case 2 -> command.uplink().delayRequests("put ", schedule.spell(0.5, 60), schedule.spell(0.1, 5));
+            case 1 -> schedule.trap(command, caught -> caught.pause(schedule.faultLength(0.5, 60)));
+            case 2 ->
+                command.uplink().delayRequests("put ", schedule.faultLength(0.5, 60), schedule.faultLength(0.1, 5));
             default -> {}
         }
     }

@@ -33,7 +33,7 @@ public enum PathFault implements Fault {
                 : schedule.fleet.boxes().stream()
                         .filter(box -> box.pool().equals(one.pool()))
                         .toList();
-        Duration length = schedule.spell(0.5, 120);
+        Duration length = schedule.faultLength(0.5, 120);
         switch (this) {
             case PATHS_CUT -> cut(edges, boxes, length);
             case PATHS_CUT_TO_BOXES -> each(edges, boxes, (edge, box) -> edge.cutPathTo(box, length));
@@ -41,7 +41,8 @@ public enum PathFault implements Fault {
             case PATHS_FLAP -> {
                 for (int i = 0; i < FLAPS; i++) {
                     schedule.later(
-                            length.multipliedBy(i).dividedBy(FLAPS), () -> cut(edges, boxes, schedule.spell(0.3, 3)));
+                            length.multipliedBy(i).dividedBy(FLAPS),
+                            () -> cut(edges, boxes, schedule.faultLength(0.3, 3)));
                 }
             }
             case PATHS_REFUSE_CONNECTIONS -> each(edges, boxes, (edge, box) -> box.refuseConnectionsFrom(edge, length));

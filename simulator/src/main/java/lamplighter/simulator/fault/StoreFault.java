@@ -24,18 +24,18 @@ public enum StoreFault implements Fault {
         VirtualStore store = schedule.fleet.store();
         var random = schedule.random;
         switch (this) {
-            case OUTAGE -> store.goAway(schedule.spell(0.5, 120), random.nextBoolean());
+            case OUTAGE -> store.goAway(schedule.faultLength(0.5, 120), random.nextBoolean());
             case FLAPPING -> flap(schedule, random.between(2, 10));
             case BROWN_OUT -> {
-                Duration spell = schedule.spell(5, 150);
-                store.slow(Duration.ofMillis(500), spell);
-                store.throttle(schedule.fleet.spec().maxRps() / 3, spell);
+                Duration faultLength = schedule.faultLength(5, 150);
+                store.slow(Duration.ofMillis(500), faultLength);
+                store.throttle(schedule.fleet.spec().maxRps() / 3, faultLength);
             }
             case CHOKE ->
                 store.throttle(
                         schedule.named(
                                 random.between(1, 2 * schedule.fleet.boxes().size())),
-                        schedule.spell(2, 90));
+                        schedule.faultLength(2, 90));
             case CLOCK_STEP -> {
                 boolean forward = random.nextBoolean() || schedule.history.isDamaged(); // See Damage.
                 store.table().stepClock(schedule.named(random.seconds(1, 600).multipliedBy(forward ? 1 : -1)));
@@ -44,12 +44,12 @@ public enum StoreFault implements Fault {
                 store.suffer(
                         schedule.named(random.oneOf(List.of(RequestFault.values()))),
                         schedule.named(random.oneOf(List.of(0.03, 0.08, 0.25, 0.5))),
-                        schedule.spell(10, 200));
+                        schedule.faultLength(10, 200));
         }
     }
 
     private static void flap(FaultSchedule schedule, int times) {
-        Duration away = schedule.spell(0.5, 15);
+        Duration away = schedule.faultLength(0.5, 15);
         schedule.fleet.store().goAway(away, schedule.random.nextBoolean());
         if (times > 1) {
             schedule.during(away.plus(schedule.random.seconds(0.2, 6)), () -> flap(schedule, times - 1));

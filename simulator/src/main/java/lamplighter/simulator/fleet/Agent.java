@@ -115,7 +115,7 @@ public final class Agent {
         }
         process.kill();
         resetSockets();
-        guard.after(machine.world.forkDice().seconds(0.005, 0.1), () -> {
+        guard.after(machine.world.forkRandom().seconds(0.005, 0.1), () -> {
             apps.vanish();
             String incarnation = apps.incarnation();
             if (incarnation == null) {

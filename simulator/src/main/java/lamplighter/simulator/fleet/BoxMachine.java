@@ -84,7 +84,7 @@ public final class BoxMachine extends Machine {
 
     private Agent newAgent() {
         var started = new Agent(this, new Profile(name(), pool(), address, address + "#" + ++runs, weight, "sim"));
-        fleet.enrol(started);
+        fleet.register(started);
         return started;
     }
 }

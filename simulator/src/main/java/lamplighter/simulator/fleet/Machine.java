@@ -8,7 +8,7 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth;
-import lamplighter.protocol.bucket.Turns;
+import lamplighter.protocol.bucket.RequestPermits;
 import lamplighter.simulator.kernel.MachineClock;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
@@ -38,7 +38,7 @@ public abstract class Machine {
         this.world = fleet.world();
         this.name = name;
         this.pool = pool;
-        this.clock = new MachineClock(world.timeline(), world.forkDice());
+        this.clock = new MachineClock(world.timeline(), world.forkRandom());
         this.uplink = new Uplink(world, name, fleet.spec().roundTripToBucket(pool));
     }
 
@@ -180,11 +180,11 @@ public abstract class Machine {
         return new Context(
                 process,
                 fleet.store().connect(process, uplink),
-                world.forkDice(),
+                world.forkRandom(),
                 (event, message) -> report(process, event, message),
                 new BucketHealth(),
                 fleet.decoder(),
-                Turns.RESERVED);
+                RequestPermits.RESERVED);
     }
 
     private void report(VirtualProcess process, Event event, String message) {

@@ -58,7 +58,7 @@ public final class ModelApps implements Apps {
         this.agent = agent;
         this.machine = machine;
         this.timeline = machine.world.timeline();
-        this.random = machine.world.forkDice();
+        this.random = machine.world.forkRandom();
     }
 
     /** Zero before the first commit. */
@@ -77,9 +77,9 @@ public final class ModelApps implements Apps {
     }
 
     /** For this long the guard hears nothing of the lease, as when the thread that writes to it does not run. */
-    public void delayGuard(Duration spell) {
-        guardHearsFrom = timeline.now() + spell.toNanos();
-        timeline.after(spell, this::guardCatchesUp);
+    public void delayGuard(Duration period) {
+        guardHearsFrom = timeline.now() + period.toNanos();
+        timeline.after(period, this::guardCatchesUp);
     }
 
     /** The tenures under which some app is executing at this instant. */
@@ -113,13 +113,13 @@ public final class ModelApps implements Apps {
     }
 
     /** For that long, every awake app has long requests open. */
-    public void holdLongRequests(Duration spell) {
-        longRequestsUntil = timeline.now() + spell.toNanos();
+    public void holdLongRequests(Duration period) {
+        longRequestsUntil = timeline.now() + period.toNanos();
     }
 
     /** For that long, each request is reported as a failed start. It is still answered, so that it commits and reads. */
-    public void failStarts(Duration spell) {
-        startsFailUntil = timeline.now() + spell.toNanos();
+    public void failStarts(Duration period) {
+        startsFailUntil = timeline.now() + period.toNanos();
     }
 
     /** The apps that were prepared here, in order. */

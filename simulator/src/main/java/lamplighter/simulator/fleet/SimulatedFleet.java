@@ -17,7 +17,7 @@ import lamplighter.simulator.store.VirtualStore;
 
 /** A whole hosting platform on virtual time: a store, boxes, edges and an operator. */
 public final class SimulatedFleet {
-    private static final long GLANCE = 20 * Timeline.MILLISECOND;
+    private static final long CHECK_EVERY = 20 * Timeline.MILLISECOND;
 
     private final World world;
     private final FleetSpec spec;
@@ -101,7 +101,7 @@ public final class SimulatedFleet {
             if (world.now() >= end) {
                 return false;
             }
-            world.timeline().runUntil(world.now() + GLANCE);
+            world.timeline().runUntil(world.now() + CHECK_EVERY);
         }
         return true;
     }
@@ -152,7 +152,7 @@ public final class SimulatedFleet {
         return observers;
     }
 
-    void enrol(Agent agent) {
+    void register(Agent agent) {
         agentsByKey.put(agent.profile().key(), agent);
     }
 

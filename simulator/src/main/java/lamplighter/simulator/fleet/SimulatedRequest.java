@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The shipped {@link RoutedRequest}, on a model of the relay and of the box's gate. */
 final class SimulatedRequest extends RoutedRequest {
-    private static final Duration REPLY_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration REPLY_LOOK = Duration.ofMillis(50);
 
     /** One sending of the request. It is over once its connection is. */
@@ -172,7 +172,7 @@ final class SimulatedRequest extends RoutedRequest {
                 admittedUnder = route;
                 agent.apps().serve(tenure, route.app(), write, success -> {
                     if (success) {
-                        reply(attempt, tenure, REPLY_PATIENCE);
+                        reply(attempt, tenure, REPLY_TIMEOUT);
                     } else {
                         answer(attempt, new Answer.Failed("the app could not commit"));
                     }
@@ -182,12 +182,12 @@ final class SimulatedRequest extends RoutedRequest {
     }
 
     /** On the box, which holds a reply through a lapse. */
-    private void reply(Attempt attempt, Tenure tenure, Duration patience) {
+    private void reply(Attempt attempt, Tenure tenure, Duration timeLeft) {
         Agent agent = attempt.agent;
         if (agent.process().inspect(() -> agent.box().gate().mayReply(tenure))) {
             answer(attempt, new Answer.Served(attempt.route));
-        } else if (patience.isPositive()) {
-            agent.process().after(REPLY_LOOK, () -> reply(attempt, tenure, patience.minus(REPLY_LOOK)));
+        } else if (timeLeft.isPositive()) {
+            agent.process().after(REPLY_LOOK, () -> reply(attempt, tenure, timeLeft.minus(REPLY_LOOK)));
         } else {
             answer(attempt, new Answer.Failed("the box's lease lapsed"));
         }

@@ -34,7 +34,7 @@ public final class Traffic {
     public Traffic(SimulatedFleet fleet, int hostnames, double rps, double zipf, double writeShare, Listener listener) {
         this.fleet = fleet;
         this.world = fleet.world();
-        this.random = world.forkDice();
+        this.random = world.forkRandom();
         this.rps = rps;
         this.writeShare = writeShare;
         this.listener = listener;

@@ -10,7 +10,7 @@ public final class MachineClock {
     private long setAt;
     private long readingThen;
     private double drift;
-    private boolean standing;
+    private boolean stopped;
 
     public MachineClock(Timeline timeline, SeededRandom random) {
         this.timeline = timeline;
@@ -29,11 +29,11 @@ public final class MachineClock {
 
     public void standStill(boolean still) {
         rebase();
-        standing = still;
+        stopped = still;
     }
 
     long nanos() {
-        long passed = standing ? 0 : timeline.now() - setAt;
+        long passed = stopped ? 0 : timeline.now() - setAt;
         return readingThen + passed + (long) (passed * drift);
     }
 

@@ -15,7 +15,7 @@ public final class SeededRandom implements RandomGenerator {
         this.source = new SplittableRandom(seed);
     }
 
-    /** Dice of their own for one part of the run, so that a change in one part leaves the others' luck alone. */
+    /** A generator of its own for one part of the run, so that a change in one part leaves the others' draws alone. */
     public SeededRandom fork() {
         return new SeededRandom(nextLong());
     }

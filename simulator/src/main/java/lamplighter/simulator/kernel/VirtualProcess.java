@@ -41,7 +41,7 @@ public final class VirtualProcess implements Scheduler {
         this.world = world;
         this.name = name;
         this.clock = clock;
-        this.random = world.forkDice();
+        this.random = world.forkRandom();
         this.runningSince = world.now();
     }
 

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What every part of one run shares: its time, its dice, its counters and its trace. One seed gives one trace. */
+/** What every part of one run shares: its time, its randomness, its counters and its trace. One seed gives one trace. */
 public final class World {
     private final Timeline timeline = new Timeline();
     private final Counters counters = new Counters();
@@ -32,7 +32,7 @@ public final class World {
         return counters;
     }
 
-    public SeededRandom forkDice() {
+    public SeededRandom forkRandom() {
         return random.fork();
     }
 

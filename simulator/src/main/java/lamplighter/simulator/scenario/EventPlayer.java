@@ -38,19 +38,19 @@ final class EventPlayer {
     private final SimulatedFleet fleet;
     private final BucketHistory history;
     private final Traffic traffic;
-    private final DarkTimes darkness;
+    private final DarkTimes darkTimes;
     private final Timeline timeline;
     private final SeededRandom random;
     private final List<Integer> slotsOfLastTargets = new ArrayList<>();
     private int hostnames;
 
-    EventPlayer(SimulatedFleet fleet, BucketHistory history, Traffic traffic, DarkTimes darkness) {
+    EventPlayer(SimulatedFleet fleet, BucketHistory history, Traffic traffic, DarkTimes darkTimes) {
         this.fleet = fleet;
         this.history = history;
         this.traffic = traffic;
-        this.darkness = darkness;
+        this.darkTimes = darkTimes;
         this.timeline = fleet.world().timeline();
-        this.random = fleet.world().forkDice();
+        this.random = fleet.world().forkRandom();
         this.hostnames = fleet.spec().hostnames();
     }
 
@@ -102,7 +102,7 @@ final class EventPlayer {
             if (FATAL.contains(event.action())
                     || event.action() == Action.PAUSE
                     || event.action() == Action.CUT_EDGES) {
-                darkness.watch(box, oneIn, FATAL.contains(event.action()));
+                darkTimes.watch(box, oneIn, FATAL.contains(event.action()));
             }
         }
         Runnable comeBack = () -> {

@@ -112,19 +112,19 @@ public final class ScenarioRun {
 
     private void perform() {
         var figures = new Figures(fleet, history);
-        var darkness = new DarkTimes(fleet, history);
+        var darkTimes = new DarkTimes(fleet, history);
         Scenario.Traffic load = scenario.traffic();
         var traffic =
                 new Traffic(fleet, scenario.hostnames(), load.rps(), load.zipf(), load.writeShare(), figures::answered);
         if (load.hotSetShiftsEveryS() != null) {
             world.timeline().every(Spans.ofSeconds(load.hotSetShiftsEveryS()), traffic::shiftHotSet);
         }
-        var player = new EventPlayer(fleet, history, traffic, darkness);
+        var player = new EventPlayer(fleet, history, traffic, darkTimes);
         scenario.events()
                 .forEach(event -> world.timeline().after(Spans.ofSeconds(event.atS()), () -> player.perform(event)));
         fleet.runFor(Spans.ofSeconds(scenario.durationS()));
-        report.put("dark time", darkness.dark().toString());
-        report.put("until rebound", darkness.rebound().toString());
+        report.put("dark time", darkTimes.dark().toString());
+        report.put("until rebound", darkTimes.rebound().toString());
         figures.addTo(report);
     }
 }

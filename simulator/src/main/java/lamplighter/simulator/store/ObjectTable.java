@@ -55,7 +55,7 @@ public final class ObjectTable {
 
     ObjectTable(World world, Set<StoreQuirk> quirks) {
         this.world = world;
-        this.random = world.forkDice();
+        this.random = world.forkRandom();
         this.quirks = quirks;
         this.clockOffsetMillis = START_MILLIS + random.nextInt(1000);
         this.highestOffsetMillis = clockOffsetMillis;

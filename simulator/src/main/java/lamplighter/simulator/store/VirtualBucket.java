@@ -43,7 +43,7 @@ final class VirtualBucket implements Bucket {
         this.store = store;
         this.process = process;
         this.uplink = uplink;
-        this.random = world.forkDice();
+        this.random = world.forkRandom();
     }
 
     @Override

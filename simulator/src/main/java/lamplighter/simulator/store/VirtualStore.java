@@ -15,22 +15,22 @@ import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
 
-/** The store around the {@link ObjectTable}: its latency, throttle, outages and mishaps. It starts in the reference profile. */
+/** The store around the {@link ObjectTable}: its latency, throttle, outages and failed requests. It starts in the reference profile. */
 public final class VirtualStore {
     public static final int REFERENCE_RPS = 3000;
 
     // A bucket that is worse than any of these counts as away, and the deadlines wait for its return.
     static final Duration BEARABLE_DELAY = Duration.ofMillis(500);
-    private static final double BEARABLE_MISHAPS = 0.1;
+    private static final double BEARABLE_FAULT_SHARE = 0.1;
     private static final int BEARABLE_CAPACITY_DIVISOR = 3;
 
-    private static final List<RequestFault> MISHAPS = List.of(RequestFault.values());
+    private static final List<RequestFault> FAULTS = List.of(RequestFault.values());
 
     private final World world;
     private final SeededRandom random;
     private final ObjectTable table;
     private final double[] shares =
-            MISHAPS.stream().mapToDouble(RequestFault::referenceShare).toArray();
+            FAULTS.stream().mapToDouble(RequestFault::referenceShare).toArray();
     private final List<Integer> throttles = new ArrayList<>();
     private final double latencyScale;
     private int maxRps;
@@ -44,7 +44,7 @@ public final class VirtualStore {
     /** @param latencyScale 1 for the reference profile */
     public VirtualStore(World world, Set<StoreQuirk> quirks, int maxRps, double latencyScale) {
         this.world = world;
-        this.random = world.forkDice();
+        this.random = world.forkRandom();
         this.table = new ObjectTable(world, quirks);
         this.latencyScale = latencyScale;
         this.maxRps = maxRps;
@@ -97,13 +97,13 @@ public final class VirtualStore {
         world.timeline().after(length, () -> extraLatency -= extra.toNanos());
     }
 
-    /** The mishap befalls this much more of all requests, for a time. */
+    /** The fault strikes this much more of all requests, for a time. */
     public void suffer(RequestFault requestFault, double share, Duration length) {
-        shares[MISHAPS.indexOf(requestFault)] += share;
-        if (Arrays.stream(shares).sum() > BEARABLE_MISHAPS) {
+        shares[FAULTS.indexOf(requestFault)] += share;
+        if (Arrays.stream(shares).sum() > BEARABLE_FAULT_SHARE) {
             uselessFor(length);
         }
-        world.timeline().after(length, () -> shares[MISHAPS.indexOf(requestFault)] -= share);
+        world.timeline().after(length, () -> shares[FAULTS.indexOf(requestFault)] -= share);
     }
 
     boolean isAway() {
@@ -138,7 +138,7 @@ public final class VirtualStore {
         for (int i = 0; i < shares.length; i++) {
             draw -= shares[i];
             if (draw < 0) {
-                return MISHAPS.get(i) == RequestFault.CONFLICT && call != Call.PUT ? null : MISHAPS.get(i);
+                return FAULTS.get(i) == RequestFault.CONFLICT && call != Call.PUT ? null : FAULTS.get(i);
             }
         }
         return null;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * An old version of one beat comes back with its old stamp, while its box is cut off and still serves. The version's
- * bearings prove it old, and nobody who saw a newer one may act on that.
+ * offsets prove it old, and nobody who saw a newer one may act on that.
  */
 class BeatWentBackTest extends Incident {
     private BoxMachine box;
@@ -35,7 +35,7 @@ class BeatWentBackTest extends Incident {
     }
 
     @Test
-    void itIsNotDatedByItsOldBearings() {
+    void itIsNotDatedByItsOldOffsets() {
         cutOff();
         putBack();
 

@@ -34,7 +34,7 @@ import lamplighter.simulator.store.RequestFault;
 import lamplighter.simulator.store.StoreQuirk;
 
 /**
- * The stage of a scripted incident: a settled fleet, on a store that has no mishaps but the script's. Every checker
+ * The base of a scripted incident: a settled fleet, on a store that has no faults but the script's. Every checker
  * watches throughout. Run with {@code -Dtrace} to see what happens, and {@code -Dseed=N} for other timings.
  */
 abstract class Incident {

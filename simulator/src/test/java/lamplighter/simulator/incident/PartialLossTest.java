@@ -133,7 +133,7 @@ class PartialLossTest extends Incident {
         claimsBefore = count(Event.CLAIMED);
         int linksBefore = edge().linksOpened();
 
-        var random = fleet.world().forkDice();
+        var random = fleet.world().forkRandom();
         for (int second = 0; second < 30; second++) {
             double most = Math.min(0.7, 0.1 * second);
             fleet.boxes()

@@ -25,16 +25,16 @@ class RideOutTest extends Incident {
         return owner();
     }
 
-    private void cutTheBucket(Duration spell) {
+    private void cutTheBucket(Duration period) {
         Stream.<Machine>concat(fleet.boxes().stream(), fleet.edges().stream())
-                .forEach(machine -> machine.uplink().cut(spell));
+                .forEach(machine -> machine.uplink().cut(period));
     }
 
     /** The box and every edge lose the bucket and the other boxes, and keep each other. */
-    private void splitOff(BoxMachine box, Duration spell) {
-        box.uplink().cut(spell);
-        fleet.edges().forEach(edge -> edge.uplink().cut(spell));
-        allBut(box).forEach(other -> other.isolate(spell));
+    private void splitOff(BoxMachine box, Duration period) {
+        box.uplink().cut(period);
+        fleet.edges().forEach(edge -> edge.uplink().cut(period));
+        allBut(box).forEach(other -> other.isolate(period));
     }
 
     @Test

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class VirtualProcessTest {
     private final World world = new World(1, null);
-    private final MachineClock clock = new MachineClock(world.timeline(), world.forkDice());
+    private final MachineClock clock = new MachineClock(world.timeline(), world.forkRandom());
     private final VirtualProcess process = new VirtualProcess(world, "agent", clock);
     private final List<String> log = new ArrayList<>();
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows the hostname's row, or all of the app's
  * @param binding null if its object is missing or corrupt
  */
-public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus standing, StoreTime now) {
+public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus slotStatus, StoreTime now) {
     /** Finds the name as the edge does: its own row, or else the wildcard's. */
     public static CompletableFuture<AppReport> ofHostname(Context context, String hostname) {
         List<String> names = Stream.of(hostname, Hostname.wildcardOver(hostname))
@@ -94,13 +94,13 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus st
                 .find(slot)
                 .thenCompose(stored -> session.rosterEvenIfHalted().thenCompose(roster -> {
                     Binding binding = stored.map(Slots.Stored::binding).orElse(null);
-                    return standing(session, rows, binding, roster)
-                            .thenApply(standing -> new AppReport(
-                                    rows, binding, standing, session.rosters().storeNow()));
+                    return slotStatus(session, rows, binding, roster)
+                            .thenApply(slotStatus -> new AppReport(
+                                    rows, binding, slotStatus, session.rosters().storeNow()));
                 }));
     }
 
-    private static CompletableFuture<SlotStatus> standing(
+    private static CompletableFuture<SlotStatus> slotStatus(
             Session session, List<Row> rows, @Nullable Binding binding, Roster roster) {
         if (roster.halt() != null) {
             return completedFuture(SlotStatus.dark("the fleet is halted: " + roster.halt(), null));

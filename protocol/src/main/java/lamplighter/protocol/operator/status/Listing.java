@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Every live hostname with how it stands, in alphabetical order, and every box. */
 public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
-    public record Entry(Row row, SlotStatus standing) {
+    public record Entry(Row row, SlotStatus slotStatus) {
         /** Why requests for it fail, for want of an owner or because its app is failing; null if they do not. */
         public @Nullable String whyDark() {
-            return standing.isDark() ? standing.whyDark() : standing.troubleOf(row.app());
+            return slotStatus.isDark() ? slotStatus.whyDark() : slotStatus.troubleOf(row.app());
         }
     }
 
@@ -33,7 +33,7 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
                                         .thenApply(_ -> new Listing(
                                                 rows.stream()
                                                         .map(row -> new Entry(
-                                                                row, requireNonNull(survey.standing(row.slot()))))
+                                                                row, requireNonNull(survey.slotStatus(row.slot()))))
                                                         .toList(),
                                                 survey.boxes())))));
     }

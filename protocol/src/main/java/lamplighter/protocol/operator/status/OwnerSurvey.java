@@ -96,7 +96,7 @@ final class OwnerSurvey {
 
     /** Null while the slot is doubtful. */
     @Nullable
-    SlotStatus standing(int slot) {
+    SlotStatus slotStatus(int slot) {
         if (roster.halt() != null) {
             return SlotStatus.dark("the fleet is halted: " + roster.halt(), null);
         }
@@ -178,7 +178,7 @@ final class OwnerSurvey {
         }
         doubtful.clear();
         IntStream.range(0, roster.slots())
-                .filter(slot -> standing(slot) == null)
+                .filter(slot -> slotStatus(slot) == null)
                 .forEach(doubtful::add);
         // Heirs claim in order. Reading in that order too would follow them, and never meet a dark slot.
         Collections.shuffle(doubtful, session.context().random());
@@ -186,7 +186,7 @@ final class OwnerSurvey {
     }
 
     private void judge(int slot, Optional<Slots.Stored> found, Roster newer) {
-        SlotStatus standing = found.map(stored -> SlotStatus.of(
+        SlotStatus slotStatus = found.map(stored -> SlotStatus.of(
                         stored.binding(),
                         newer,
                         // One admitted since the beats were read has just beaten.
@@ -194,8 +194,8 @@ final class OwnerSurvey {
                                 ? new SlotStatus(member, "", null, List.of())
                                 : SlotStatus.ownedBy(member, beats.get(member.box()), reach)))
                 .orElseGet(() -> SlotStatus.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
-        byBinding.put(slot, standing);
-        if (standing.server() == null || standing.server().number() != newer.heirNumber(slot)) {
+        byBinding.put(slot, slotStatus);
+        if (slotStatus.server() == null || slotStatus.server().number() != newer.heirNumber(slot)) {
             moving++;
         }
     }

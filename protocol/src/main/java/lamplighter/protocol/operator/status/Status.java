@@ -66,9 +66,9 @@ public record Status(
         return survey.resolve(ROUND).thenCompose(_ -> {
             var dark = new HashMap<Integer, SlotStatus>();
             for (int slot = 0; slot < survey.roster().slots(); slot++) {
-                SlotStatus standing = survey.standing(slot);
-                if (standing != null && standing.isDark()) {
-                    dark.put(slot, standing);
+                SlotStatus slotStatus = survey.slotStatus(slot);
+                if (slotStatus != null && slotStatus.isDark()) {
+                    dark.put(slot, slotStatus);
                 }
             }
             IntStream pages = dark.keySet().stream().mapToInt(PageRef::ofSlot);

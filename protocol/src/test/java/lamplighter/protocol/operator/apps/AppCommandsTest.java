@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import lamplighter.protocol.Bench;
-import lamplighter.protocol.Desk;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Draining;
@@ -24,128 +24,128 @@ class AppCommandsTest {
     private static final String APP = "a0.example";
     private static final Duration LIMIT = Duration.ofMinutes(2);
 
-    private final Desk desk = new Desk(1, 30);
-    private final Bench bench = desk.bench;
+    private final TestCluster cluster = new TestCluster(1, 30);
+    private final TestWorld world = cluster.world;
 
     @BeforeEach
     void twoAppsInEachSlot() {
-        desk.add(Desk.numbered("a", 60));
+        cluster.add(TestCluster.numbered("a", 60));
     }
 
     @Test
     void aRestartEndsOneRunAndLeavesTheSlotAlone() {
-        desk.startBoxes("a", "b");
-        Tenure before = desk.serving(APP);
-        bench.loseReplies(0.2);
+        cluster.startBoxes("a", "b");
+        Tenure before = cluster.serving(APP);
+        world.loseReplies(0.2);
 
         assertThat(restart()).contains(owner());
 
-        assertThat(desk.restarted).containsOnly(APP);
-        assertThat(desk.serving(APP)).isSameAs(before);
+        assertThat(cluster.restarted).containsOnly(APP);
+        assertThat(cluster.serving(APP)).isSameAs(before);
     }
 
     @Test
     void aRestartIsDoneOnceADeadOwnerHasLeft() {
-        desk.startBoxes("a", "b");
+        cluster.startBoxes("a", "b");
         String dead = owner();
-        desk.powerOff(dead);
+        cluster.powerOff(dead);
 
         assertThat(restart()).contains(dead);
 
-        assertThat(desk.status().roster().named(dead)).isNull();
+        assertThat(cluster.status().roster().named(dead)).isNull();
     }
 
     @Test
     void anOwnerThatWouldDropTheRequestIsNotAsked() {
-        desk.startBoxesOf("0.3.0", "a");
+        cluster.startBoxesOf("0.3.0", "a");
 
         assertThatThrownBy(this::restart).hasMessageContaining("release 0.3.0");
     }
 
     @Test
     void theBusiestAppGoesToTheQuietestBoxAndStaysThere() {
-        desk.startBoxes("a", "b", "c");
-        desk.commit(APP, "orders");
+        cluster.startBoxes("a", "b", "c");
+        cluster.commit(APP, "orders");
         String crowded = owner();
         List<String> others =
                 Stream.of("a", "b", "c").filter(box -> !box.equals(crowded)).toList();
-        desk.loads.put(crowded, List.of(load("warm", 1, 500), load(APP, 0, 9000)));
-        desk.loads.put(others.getFirst(), List.of(load("mild", 2, 700)));
-        bench.runFor(Duration.ofSeconds(5));
-        assertThat(bench.await(Traffic.read(desk.context, Progress.NONE)).apps())
+        cluster.loads.put(crowded, List.of(load("warm", 1, 500), load(APP, 0, 9000)));
+        cluster.loads.put(others.getFirst(), List.of(load("mild", 2, 700)));
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(world.await(Traffic.read(cluster.context, Progress.NONE)).apps())
                 .extracting(app -> app.load().app())
                 .containsExactly(APP, "mild", "warm");
-        long generation = desk.serving(APP).generation();
+        long generation = cluster.serving(APP).generation();
 
         assertThat(move(null)).isEqualTo(new AppMove.Result(0, crowded, others.getLast()));
 
-        desk.loads.put(others.getLast(), List.of(load(APP, 0, 9000)));
-        bench.runFor(Duration.ofMinutes(5));
+        cluster.loads.put(others.getLast(), List.of(load(APP, 0, 9000)));
+        world.runFor(Duration.ofMinutes(5));
         assertThat(owner()).isEqualTo(others.getLast());
-        assertThat(desk.serving(APP).generation()).isEqualTo(generation + 1);
-        assertThat(desk.state(APP)).isEqualTo("orders");
+        assertThat(cluster.serving(APP).generation()).isEqualTo(generation + 1);
+        assertThat(cluster.state(APP)).isEqualTo("orders");
     }
 
     @Test
     void aMoveIsRecordedAsTheOperatorsEvenIfItOutrunsItsOrder() {
-        desk.startBoxes("a", "b");
-        Bench.Machine interrupted = bench.machine("interrupted");
+        cluster.startBoxes("a", "b");
+        TestWorld.Machine interrupted = world.machine("interrupted");
         String from = owner();
-        byte[] before = bench.body(RosterHead.KEY);
+        byte[] before = world.body(RosterHead.KEY);
         var _ = AppMove.run(interrupted.context(), APP, null, LIMIT, Progress.NONE);
-        bench.runUntil(() -> Json.decode(bench.body(RosterHead.KEY), RosterHead.class)
+        world.runUntil(() -> Json.decode(world.body(RosterHead.KEY), RosterHead.class)
                         .orElseThrow()
                         .epoch()
                 > Json.decode(before, RosterHead.class).orElseThrow().epoch());
         interrupted.kill();
-        desk.settle();
+        cluster.settle();
 
         assertThat(owner()).isNotEqualTo(from);
-        assertThat(desk.explain(APP).binding().cause()).contains("an operator moved");
+        assertThat(cluster.explain(APP).binding().cause()).contains("an operator moved");
     }
 
     @Test
     void aMoveToWhereItIsDisturbsNothing() {
-        desk.startBoxes("a", "b");
-        Tenure before = desk.serving(APP);
+        cluster.startBoxes("a", "b");
+        Tenure before = cluster.serving(APP);
 
         assertThat(move(owner()).from()).isEqualTo(owner());
 
-        assertThat(desk.serving(APP)).isSameAs(before);
+        assertThat(cluster.serving(APP)).isSameAs(before);
     }
 
     @Test
     void aMoveNeedsALiveAppAndAServingBox() {
-        desk.startBoxes("a", "b");
-        bench.await(Draining.drain(desk.context, "b", LIMIT, Progress.NONE));
+        cluster.startBoxes("a", "b");
+        world.await(Draining.drain(cluster.context, "b", LIMIT, Progress.NONE));
 
         assertThatThrownBy(() -> move(null)).hasMessageContaining("no other box");
         assertThatThrownBy(() -> move("b")).hasMessageContaining("b is drained");
         assertThatThrownBy(() -> move("z")).hasMessageContaining("no box named z");
-        desk.remove(APP);
+        cluster.remove(APP);
         assertThatThrownBy(() -> move("a")).hasMessageContaining("has no hostname");
     }
 
     @Test
     void aMoveFailsIfItsTargetDies() {
-        desk.startBoxes("a", "b");
+        cluster.startBoxes("a", "b");
         String target = owner().equals("a") ? "b" : "a";
-        desk.powerOff(target);
+        cluster.powerOff(target);
 
         assertThatThrownBy(() -> move(target)).hasMessageContaining("no box named " + target);
-        assertThat(desk.serving(APP)).isNotNull();
+        assertThat(cluster.serving(APP)).isNotNull();
     }
 
     private Optional<String> restart() {
-        return bench.await(AppRestart.run(desk.context, APP, LIMIT));
+        return world.await(AppRestart.run(cluster.context, APP, LIMIT));
     }
 
     private AppMove.Result move(@Nullable String to) {
-        return bench.await(AppMove.run(desk.context, APP, to, LIMIT, Progress.NONE));
+        return world.await(AppMove.run(cluster.context, APP, to, LIMIT, Progress.NONE));
     }
 
     private String owner() {
-        return desk.explain(APP).standing().server().box();
+        return cluster.explain(APP).slotStatus().server().box();
     }
 
     private static AppLoad load(String app, int slot, int perMinute) {

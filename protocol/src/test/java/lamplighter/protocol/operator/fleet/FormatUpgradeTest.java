@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
-import lamplighter.protocol.Bench;
-import lamplighter.protocol.Desk;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
@@ -20,113 +20,113 @@ class FormatUpgradeTest {
     private static final String OLD_EDGE = """
             {"write":"w","edges":[{"name":"e1","pool":"p","key":"old"}]}""";
 
-    private final Desk desk = new Desk(1, 16);
-    private final Bench bench = desk.bench;
+    private final TestCluster cluster = new TestCluster(1, 16);
+    private final TestWorld world = cluster.world;
 
     @BeforeEach
     void aBucketOfFormat1() {
-        assertThat(cluster().format()).isEqualTo(2);
-        bench.store(Cluster.KEY, Json.encode(new Cluster(1, cluster().id())));
-        desk.add(Desk.numbered("a", 4));
+        assertThat(storedCluster().format()).isEqualTo(2);
+        world.store(Cluster.KEY, Json.encode(new Cluster(1, storedCluster().id())));
+        cluster.add(TestCluster.numbered("a", 4));
     }
 
     @Test
     void anEdgeRaisesItOnlyOnceTheLastOldNodeIsGone() {
-        String id = cluster().id();
-        bench.store(EdgeDirectory.KEY, OLD_EDGE.getBytes(UTF_8));
-        desk.startBoxesOf("0.3.0", "a");
-        desk.startBoxes("b");
-        FormatUpgrade.keepTrying(bench.context("edge"));
-        bench.runFor(Duration.ofMinutes(1));
+        String id = storedCluster().id();
+        world.store(EdgeDirectory.KEY, OLD_EDGE.getBytes(UTF_8));
+        cluster.startBoxesOf("0.3.0", "a");
+        cluster.startBoxes("b");
+        FormatUpgrade.keepTrying(world.context("edge"));
+        world.runFor(Duration.ofMinutes(1));
         assertThat(inspect()).isEqualTo(new FormatUpgrade.State(1, List.of("a"), List.of("e1")));
 
-        desk.powerOff("a");
-        desk.startBoxes("a");
-        bench.runFor(Duration.ofMinutes(1));
+        cluster.powerOff("a");
+        cluster.startBoxes("a");
+        world.runFor(Duration.ofMinutes(1));
         assertThat(inspect()).isEqualTo(new FormatUpgrade.State(1, List.of(), List.of("e1")));
 
-        EdgeRegistration.renew(desk.context, new EdgeProfile("e1", "p", "new"), _ -> {});
-        bench.runFor(Duration.ofSeconds(15));
-        assertThat(cluster()).isEqualTo(new Cluster(2, id));
+        EdgeRegistration.renew(cluster.context, new EdgeProfile("e1", "p", "new"), _ -> {});
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(storedCluster()).isEqualTo(new Cluster(2, id));
     }
 
     @Test
     void anOldBoxThatHasJustStoppedMayComeBack() {
-        desk.startBoxesOf("0.3.0", "a");
-        desk.startBoxes("b");
-        desk.powerOff("a");
-        desk.settle();
+        cluster.startBoxesOf("0.3.0", "a");
+        cluster.startBoxes("b");
+        cluster.powerOff("a");
+        cluster.settle();
         assertThat(ifReady().oldBoxes()).containsExactly("a");
 
-        bench.runFor(Duration.ofMinutes(3));
+        world.runFor(Duration.ofMinutes(3));
         assertThat(ifReady().isCurrent()).isTrue();
     }
 
     @Test
     void aFleetThatIsStoppedIsRaisedOnlyOnRequest() {
         assertThat(ifReady().isCurrent()).isFalse();
-        assertThat(bench.await(FormatUpgrade.now(desk.context, false))).isTrue();
-        assertThat(cluster().format()).isEqualTo(2);
+        assertThat(world.await(FormatUpgrade.now(cluster.context, false))).isTrue();
+        assertThat(storedCluster().format()).isEqualTo(2);
     }
 
     @Test
     void forceOverlooksListedEdgesButNoRunningBox() {
-        bench.store(EdgeDirectory.KEY, OLD_EDGE.getBytes(UTF_8));
-        desk.startBoxesOf("0.2.0", "a");
-        desk.startBoxes("b");
-        assertThatThrownBy(() -> bench.await(FormatUpgrade.now(desk.context, true)))
+        world.store(EdgeDirectory.KEY, OLD_EDGE.getBytes(UTF_8));
+        cluster.startBoxesOf("0.2.0", "a");
+        cluster.startBoxes("b");
+        assertThatThrownBy(() -> world.await(FormatUpgrade.now(cluster.context, true)))
                 .hasMessageContaining("box a");
 
-        desk.powerOff("a");
-        desk.settle();
-        assertThatThrownBy(() -> bench.await(FormatUpgrade.now(desk.context, false)))
+        cluster.powerOff("a");
+        cluster.settle();
+        assertThatThrownBy(() -> world.await(FormatUpgrade.now(cluster.context, false)))
                 .hasMessageContaining("edge e1");
-        assertThat(bench.await(FormatUpgrade.now(desk.context, true))).isTrue();
+        assertThat(world.await(FormatUpgrade.now(cluster.context, true))).isTrue();
     }
 
     @Test
     void aSettingThatAnOldWardenWouldDropWaitsForTheUpgrade() {
-        desk.startBoxesOf("0.3.0", "a");
-        assertThat(bench.await(ClusterSettings.set(desk.context, old -> old.withBudget(900)))
+        cluster.startBoxesOf("0.3.0", "a");
+        assertThat(world.await(ClusterSettings.set(cluster.context, old -> old.withBudget(900)))
                         .budget())
                 .isEqualTo(900);
-        assertThatThrownBy(() -> bench.await(ClusterSettings.set(desk.context, old -> old.withRetryReads(true))))
+        assertThatThrownBy(() -> world.await(ClusterSettings.set(cluster.context, old -> old.withRetryReads(true))))
                 .hasMessageContaining("box a");
 
-        desk.powerOff("a");
-        desk.startBoxes("a");
-        bench.runFor(Duration.ofMinutes(1));
-        bench.await(ClusterSettings.set(desk.context, old -> old.withRetryReads(true)));
-        assertThat(cluster().format()).isEqualTo(2);
+        cluster.powerOff("a");
+        cluster.startBoxes("a");
+        world.runFor(Duration.ofMinutes(1));
+        world.await(ClusterSettings.set(cluster.context, old -> old.withRetryReads(true)));
+        assertThat(storedCluster().format()).isEqualTo(2);
     }
 
     @Test
     void recoveringALostClusterObjectStrandsNoOldBox() {
-        desk.startBoxesOf("0.3.0", "a");
-        bench.erase(Cluster.KEY);
+        cluster.startBoxesOf("0.3.0", "a");
+        world.erase(Cluster.KEY);
 
-        desk.recover();
+        cluster.recover();
 
-        assertThat(cluster().format()).isOne();
+        assertThat(storedCluster().format()).isOne();
     }
 
     @Test
     void aNewerFormatIsRefused() {
-        bench.store(Cluster.KEY, Json.encode(new Cluster(3, cluster().id())));
+        world.store(Cluster.KEY, Json.encode(new Cluster(3, storedCluster().id())));
 
-        assertThatThrownBy(desk::status).hasMessageContaining("upgrade Lamplighter");
+        assertThatThrownBy(cluster::status).hasMessageContaining("upgrade Lamplighter");
         assertThatThrownBy(this::ifReady).hasMessageContaining("upgrade Lamplighter");
     }
 
     private FormatUpgrade.State inspect() {
-        return bench.await(FormatUpgrade.inspect(desk.context));
+        return world.await(FormatUpgrade.inspect(cluster.context));
     }
 
     private FormatUpgrade.State ifReady() {
-        return bench.await(FormatUpgrade.ifReady(desk.context));
+        return world.await(FormatUpgrade.ifReady(cluster.context));
     }
 
-    private Cluster cluster() {
-        return Json.decode(bench.body(Cluster.KEY), Cluster.class).orElseThrow();
+    private Cluster storedCluster() {
+        return Json.decode(world.body(Cluster.KEY), Cluster.class).orElseThrow();
     }
 }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
-import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.Desk;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
@@ -20,25 +20,25 @@ class MovesTest {
     private static final String SHOP = "shop.example.com";
     private static final List<Assignment> MOVE = List.of(new Assignment(SHOP, "new"));
 
-    private final Desk desk = new Desk(1, 4);
-    private final Bench bench = desk.bench;
-    private final Context edge = bench.context("edge");
+    private final TestCluster cluster = new TestCluster(1, 4);
+    private final TestWorld world = cluster.world;
+    private final Context edge = world.context("edge");
     private final CatalogFollower follower = new CatalogFollower(edge, () -> {});
 
     @BeforeEach
     void aHostnameUnderAWildcard() {
-        desk.add(SHOP, "old");
-        desk.add("*.example.com", "wild");
-        desk.startBoxes("a");
+        cluster.add(SHOP, "old");
+        cluster.add("*.example.com", "wild");
+        cluster.startBoxes("a");
         follower.start();
-        bench.runFor(Duration.ofSeconds(1));
+        world.runFor(Duration.ofSeconds(1));
     }
 
     @Test
     void itIsNeverUnknownAndNeverTheWildcards() {
-        var _ = desk.changes.add(MOVE, true, Progress.NONE);
+        var _ = cluster.changes.add(MOVE, true, Progress.NONE);
 
-        bench.runUntil(() -> {
+        world.runUntil(() -> {
             follower.refreshNow();
             Row row = follower.lookup(SHOP);
             assertThat(row).extracting(Row::hostname).isEqualTo(SHOP);
@@ -48,21 +48,21 @@ class MovesTest {
 
     @Test
     void anEdgeFinishesAMoveThatWasInterrupted() {
-        long before = desk.serving(SHOP).generation();
+        long before = cluster.serving(SHOP).generation();
         interruptAMove();
-        assertThat(bench.await(Listing.assignments(desk.context))).containsAll(MOVE);
+        assertThat(world.await(Listing.assignments(cluster.context))).containsAll(MOVE);
 
         takeCare(follower);
 
         assertThat(follower.lookup(SHOP).app()).isEqualTo("new");
         assertThat(follower.moving()).isEmpty();
-        assertThat(desk.serving(SHOP).generation()).isGreaterThan(before);
+        assertThat(cluster.serving(SHOP).generation()).isGreaterThan(before);
     }
 
     @Test
     void anEdgeThatStartsAfterTheRowHasLeftTheLogFinishesItToo() {
         interruptAMove();
-        desk.add(Desk.numbered("filler", 3000));
+        cluster.add(TestCluster.numbered("filler", 3000));
         var late = new CatalogFollower(edge, () -> {});
         late.start();
 
@@ -76,8 +76,8 @@ class MovesTest {
         interruptAMove();
         List<Row> seen = follower.moving();
 
-        assertThat(desk.remove(SHOP)).isOne();
-        bench.await(desk.changes.finishMoves(seen));
+        assertThat(cluster.remove(SHOP)).isOne();
+        world.await(cluster.changes.finishMoves(seen));
         takeCare(follower);
 
         assertThat(follower.lookup(SHOP).app()).isEqualTo("wild");
@@ -87,24 +87,24 @@ class MovesTest {
     void meanwhileItBelongsToItsNewApp() {
         interruptAMove();
 
-        assertThat(desk.explain(SHOP).standing().server()).isNull();
-        assertThatThrownBy(() -> desk.add(SHOP, "thief")).hasMessageContaining("belongs to app new");
-        desk.add(SHOP, null);
-        assertThat(desk.explain(SHOP).rows().getFirst().app()).isEqualTo("new");
+        assertThat(cluster.explain(SHOP).slotStatus().server()).isNull();
+        assertThatThrownBy(() -> cluster.add(SHOP, "thief")).hasMessageContaining("belongs to app new");
+        cluster.add(SHOP, null);
+        assertThat(cluster.explain(SHOP).rows().getFirst().app()).isEqualTo("new");
     }
 
     private void interruptAMove() {
-        Bench.Machine operator = bench.machine("interrupted");
-        long version = desk.head().version();
+        TestWorld.Machine operator = world.machine("interrupted");
+        long version = cluster.head().version();
         var _ = new HostChanges(operator.context()).add(MOVE, true, Progress.NONE);
-        bench.runUntil(() -> desk.head().version() > version);
+        world.runUntil(() -> cluster.head().version() > version);
         operator.kill();
-        bench.runFor(Duration.ofSeconds(2));
+        world.runFor(Duration.ofSeconds(2));
         assertThat(follower.moving()).hasSize(1);
     }
 
     private void takeCare(CatalogFollower catalog) {
         new CatalogMaintenance(edge, catalog, new HostChanges(edge)).start();
-        bench.runFor(Duration.ofSeconds(20));
+        world.runFor(Duration.ofSeconds(20));
     }
 }

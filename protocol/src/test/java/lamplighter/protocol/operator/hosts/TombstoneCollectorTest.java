@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import lamplighter.protocol.Bench;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.Desk;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Page;
 import lamplighter.protocol.catalog.PageRef;
@@ -23,76 +23,76 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TombstoneCollectorTest {
     private static final String SHOP = "shop.example";
 
-    private Desk desk = new Desk(1, 4);
+    private TestCluster cluster = new TestCluster(1, 4);
 
     @ParameterizedTest(name = "of {0} slots")
     @ValueSource(ints = {1, 4})
     void aForgottenHostnameComesBackHigherInAnOldSlotOrANewOne(int slots) {
-        desk = new Desk(1, slots);
+        cluster = new TestCluster(1, slots);
         long before = forgetAHostnameThatHasOftenMoved();
 
-        desk.add(SHOP, null);
-        assertThat(desk.serving(SHOP).generation()).isGreaterThan(before);
+        cluster.add(SHOP, null);
+        assertThat(cluster.serving(SHOP).generation()).isGreaterThan(before);
     }
 
     @Test
     void unusedSlotsGetNoObjectNotEvenInALaterRecovery() {
-        desk = new Desk(1, 100);
+        cluster = new TestCluster(1, 100);
         forgetAHostnameThatHasOftenMoved();
-        assertThat(desk.bench.keys(Binding.PREFIX)).hasSize(1);
+        assertThat(cluster.world.keys(Binding.PREFIX)).hasSize(1);
 
-        desk.recover();
+        cluster.recover();
 
-        assertThat(desk.bench.keys(Binding.PREFIX)).hasSize(1);
+        assertThat(cluster.world.keys(Binding.PREFIX)).hasSize(1);
     }
 
     @Test
     void anEdgeThatMissedTheRemovalReachesNoApp() {
-        desk.add(SHOP, null);
-        desk.add("www." + SHOP, SHOP);
-        desk.startBoxes("a");
-        Row row = desk.rows().getFirst();
-        long stale = desk.head().version();
-        desk.remove(SHOP);
-        assertThat(desk.admitting(row, stale)).isNotEmpty();
+        cluster.add(SHOP, null);
+        cluster.add("www." + SHOP, SHOP);
+        cluster.startBoxes("a");
+        Row row = cluster.rows().getFirst();
+        long stale = cluster.head().version();
+        cluster.remove(SHOP);
+        assertThat(cluster.admitting(row, stale)).isNotEmpty();
 
         collect();
-        desk.settle();
+        cluster.settle();
 
-        assertThat(desk.admitting(row, stale)).isEmpty();
+        assertThat(cluster.admitting(row, stale)).isEmpty();
     }
 
     @Test
     void anAppIsKeptUntilItIsDeletedWithStateOrWithout() {
-        desk.add(Desk.numbered("a", 8));
-        desk.add("alias.example", "a1.example");
-        desk.startBoxes("a");
-        desk.commit("a0.example", "orders");
-        desk.commit("a1.example", "posts");
-        desk.remove("a0.example", "a4.example", "alias.example");
+        cluster.add(TestCluster.numbered("a", 8));
+        cluster.add("alias.example", "a1.example");
+        cluster.startBoxes("a");
+        cluster.commit("a0.example", "orders");
+        cluster.commit("a1.example", "posts");
+        cluster.remove("a0.example", "a4.example", "alias.example");
 
         assertThat(collect()).isEqualTo(new Collected(1, 2));
 
-        assertThatThrownBy(() -> desk.add("a4.example", null)).hasMessageContaining("keeps its state");
-        assertThatThrownBy(() -> desk.add("a0.example", null)).hasMessageContaining("keeps its state");
-        desk.add("a0.example", "a0.example");
-        assertThat(desk.state("a0.example")).isEqualTo("orders");
-        assertThat(desk.state("a1.example")).isEqualTo("posts");
+        assertThatThrownBy(() -> cluster.add("a4.example", null)).hasMessageContaining("keeps its state");
+        assertThatThrownBy(() -> cluster.add("a0.example", null)).hasMessageContaining("keeps its state");
+        cluster.add("a0.example", "a0.example");
+        assertThat(cluster.state("a0.example")).isEqualTo("orders");
+        assertThat(cluster.state("a1.example")).isEqualTo("posts");
     }
 
     @Test
     void aCollectionThatWasInterruptedIsTakenUpAndHandsNothingOverTwice() {
-        desk = new Desk(1, 100);
-        desk.add(Desk.numbered("a", 100));
-        Stream.of(1, 2, 99).forEach(n -> desk.add("alias" + n + ".example", "a" + n + ".example"));
-        desk.startBoxes("a");
-        desk.remove("a1.example", "a99.example");
-        Bench.Machine operator = desk.bench.machine("interrupted");
+        cluster = new TestCluster(1, 100);
+        cluster.add(TestCluster.numbered("a", 100));
+        Stream.of(1, 2, 99).forEach(n -> cluster.add("alias" + n + ".example", "a" + n + ".example"));
+        cluster.startBoxes("a");
+        cluster.remove("a1.example", "a99.example");
+        TestWorld.Machine operator = cluster.world.machine("interrupted");
         var _ = new HostChanges(operator.context()).collect(1, Progress.NONE);
-        desk.bench.runUntil(() -> generationOf(0) > 1000);
+        cluster.world.runUntil(() -> generationOf(0) > 1000);
         operator.kill();
         long once = generationOf(0);
-        desk.remove("a2.example");
+        cluster.remove("a2.example");
 
         assertThat(collect()).as("the later removal is not fenced").isEqualTo(new Collected(2, 1));
         assertThat(generationOf(0)).isEqualTo(once);
@@ -100,8 +100,8 @@ class TombstoneCollectorTest {
 
     @Test
     void withNothingToForgetNothingIsDisturbed() {
-        desk.add(SHOP, null);
-        desk.startBoxes("a");
+        cluster.add(SHOP, null);
+        cluster.startBoxes("a");
         long before = generationOf(0);
 
         assertThat(collect()).isEqualTo(new Collected(0, 0));
@@ -110,49 +110,50 @@ class TombstoneCollectorTest {
 
     @Test
     void anEdgeCollectsByItselfOnceThereAreMany() {
-        desk.add(SHOP, null);
-        desk.startBoxes("a");
-        Context edge = desk.bench.context("edge");
+        cluster.add(SHOP, null);
+        cluster.startBoxes("a");
+        Context edge = cluster.world.context("edge");
         var follower = new CatalogFollower(edge, () -> {});
         follower.start();
         new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
-        List<Assignment> churn = Desk.numbered("preview", 101_000).stream()
+        List<Assignment> churn = TestCluster.numbered("preview", 101_000).stream()
                 .map(one -> new Assignment(one.hostname(), SHOP))
                 .toList();
-        desk.add(churn);
-        desk.remove(churn.stream().map(Assignment::hostname).toArray(String[]::new));
+        cluster.add(churn);
+        cluster.remove(churn.stream().map(Assignment::hostname).toArray(String[]::new));
 
-        desk.bench.runFor(Duration.ofMinutes(10));
+        cluster.world.runFor(Duration.ofMinutes(10));
 
         assertThat(follower.tombstones()).isLessThan(5);
         assertThat(follower.rows()).extracting(Row::hostname).containsExactly(SHOP);
-        assertThat(desk.head().pages().stream().flatMap(this::stored).count()).isLessThan(10);
+        assertThat(cluster.head().pages().stream().flatMap(this::stored).count())
+                .isLessThan(10);
     }
 
     private long forgetAHostnameThatHasOftenMoved() {
-        desk.add(SHOP, null);
-        desk.startBoxes("a");
+        cluster.add(SHOP, null);
+        cluster.startBoxes("a");
         for (int i = 0; i < 3; i++) {
-            desk.remove(SHOP);
-            desk.add(SHOP, SHOP);
+            cluster.remove(SHOP);
+            cluster.add(SHOP, SHOP);
         }
-        long generation = desk.serving(SHOP).generation();
-        desk.bench.await(desk.changes.deleteApp(SHOP));
+        long generation = cluster.serving(SHOP).generation();
+        cluster.world.await(cluster.changes.deleteApp(SHOP));
         assertThat(collect()).isEqualTo(new Collected(1, 0));
         return generation;
     }
 
     private Collected collect() {
-        return desk.bench.await(desk.changes.collect(1, Progress.NONE));
+        return cluster.world.await(cluster.changes.collect(1, Progress.NONE));
     }
 
     private long generationOf(int slot) {
-        return Binding.decode(slot, desk.bench.body(Binding.key(slot)))
+        return Binding.decode(slot, cluster.world.body(Binding.key(slot)))
                 .orElseThrow()
                 .generation();
     }
 
     private Stream<Row> stored(PageRef page) {
-        return Page.decode(page, desk.bench.body(page.key())).rows();
+        return Page.decode(page, cluster.world.body(page.key())).rows();
     }
 }

@@ -1,9 +1,9 @@
 package lamplighter.protocol.bucket;
 
 /** Says when each request of a call may be sent, its retries included. */
-public interface Turns {
+public interface RequestPermits {
     /** For beats, the roster and seals, whose share of the budget is set aside. They never wait. */
-    Turns RESERVED = Runnable::run;
+    RequestPermits RESERVED = Runnable::run;
 
     /** Runs the task, which sends one request, now or later. */
     void await(Runnable send);

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Virtual time and a bucket in memory, for testing one protocol class at a time. Calls take random times, so they
  * overlap and reorder, and the seed decides how.
  */
-public final class Bench {
+public final class TestWorld {
     /** As in the stand-in store. */
     private static final int LARGEST_OBJECT = 16 << 20;
 
@@ -59,7 +59,7 @@ public final class Bench {
     private @Nullable String failingOnce;
     private Set<String> failed = new TreeSet<>();
 
-    public Bench(long seed) {
+    public TestWorld(long seed) {
         random = new SplittableRandom(seed);
     }
 

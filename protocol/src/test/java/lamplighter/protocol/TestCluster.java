@@ -31,9 +31,9 @@ import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
-/** An initialised cluster on a {@link Bench}, with an operator's verbs and real boxes whose apps do nothing. */
-public final class Desk {
-    public final Bench bench;
+/** An initialised cluster on a {@link TestWorld}, with an operator's verbs and real boxes whose apps do nothing. */
+public final class TestCluster {
+    public final TestWorld world;
     public final Context context;
     public final HostChanges changes;
 
@@ -44,13 +44,13 @@ public final class Desk {
     public final Map<String, List<AppLoad>> loads = new TreeMap<>();
 
     private final Map<String, Box> boxes = new TreeMap<>();
-    private final Map<String, Bench.Machine> machines = new TreeMap<>();
+    private final Map<String, TestWorld.Machine> machines = new TreeMap<>();
 
-    public Desk(long seed, int slotLimit) {
-        bench = new Bench(seed);
-        context = bench.context("operator");
+    public TestCluster(long seed, int slotLimit) {
+        world = new TestWorld(seed);
+        context = world.context("operator");
         changes = new HostChanges(context);
-        bench.await(Init.run(context, slotLimit));
+        world.await(Init.run(context, slotLimit));
     }
 
     /** {@code PREFIX0.example} and so on, each with its default app. */
@@ -61,7 +61,7 @@ public final class Desk {
     }
 
     public HostChanges.Added add(List<Assignment> assignments) {
-        return bench.await(changes.add(assignments, false, Progress.NONE));
+        return world.await(changes.add(assignments, false, Progress.NONE));
     }
 
     public HostChanges.Added add(String hostname, @Nullable String app) {
@@ -69,15 +69,15 @@ public final class Desk {
     }
 
     public HostChanges.Added replace(String hostname, String app) {
-        return bench.await(changes.add(List.of(new Assignment(hostname, app)), true, Progress.NONE));
+        return world.await(changes.add(List.of(new Assignment(hostname, app)), true, Progress.NONE));
     }
 
     public int remove(String... hostnames) {
-        return bench.await(changes.remove(List.of(hostnames), Progress.NONE));
+        return world.await(changes.remove(List.of(hostnames), Progress.NONE));
     }
 
     public List<Row> rows() {
-        return bench.await(new CatalogReader(context).read(PageRef.namePages()))
+        return world.await(new CatalogReader(context).read(PageRef.namePages()))
                 .rows()
                 .filter(Row::isLive)
                 .sorted(Row.BY_KEY)
@@ -85,19 +85,19 @@ public final class Desk {
     }
 
     public AppReport explain(String hostname) {
-        return bench.await(AppReport.ofHostname(context, hostname));
+        return world.await(AppReport.ofHostname(context, hostname));
     }
 
     public Status status() {
-        return bench.await(Status.read(context, Progress.NONE));
+        return world.await(Status.read(context, Progress.NONE));
     }
 
     public Recovery.Result recover() {
-        return bench.await(Recovery.run(context, Progress.NONE));
+        return world.await(Recovery.run(context, Progress.NONE));
     }
 
     public CatalogHead head() {
-        return Json.decode(bench.body(CatalogHead.KEY), CatalogHead.class).orElseThrow();
+        return Json.decode(world.body(CatalogHead.KEY), CatalogHead.class).orElseThrow();
     }
 
     public void startBoxes(String... names) {
@@ -107,7 +107,7 @@ public final class Desk {
     /** They only say that they run that release. */
     public void startBoxesOf(String release, String... names) {
         for (String name : names) {
-            Bench.Machine machine = bench.machine(name);
+            TestWorld.Machine machine = world.machine(name);
             var box = new Box(
                     machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps(name));
             machines.put(name, machine);
@@ -125,7 +125,7 @@ public final class Desk {
     public void settle() {
         for (int tries = 0; !(status().settled() && status().roster().members().size() == boxes.size()); tries++) {
             assertThat(tries).as("the fleet settles").isLessThan(120);
-            bench.runFor(Duration.ofSeconds(1));
+            world.runFor(Duration.ofSeconds(1));
         }
     }
 
@@ -155,7 +155,7 @@ public final class Desk {
     public void commit(String hostname, String state) {
         var outcome = new CompletableFuture<Tenure.Commit>();
         serving(hostname).commit(explain(hostname).rows().getFirst().app(), state.getBytes(UTF_8), outcome::complete);
-        assertThat(bench.await(outcome)).isEqualTo(Tenure.Commit.SAVED);
+        assertThat(world.await(outcome)).isEqualTo(Tenure.Commit.SAVED);
     }
 
     public @Nullable String state(String hostname) {
