@@ -43,6 +43,7 @@ final class Lane implements RequestPermits {
     private LocalTick filledAt = LocalTick.LONG_AGO;
     private Scheduler.Timer alarm = Scheduler.Timer.NONE;
     private boolean woken;
+    private boolean awaitingToken;
 
     /** @param rate in requests a second, above zero */
     Lane(Context context, DoubleSupplier rate, BooleanSupplier mayBegin, Runnable spent) {
@@ -102,6 +103,10 @@ final class Lane implements RequestPermits {
 
     /** The whole fleet has just been given work. Each box starts at a random point of its first turn, with no burst. */
     void stagger() {
+        if (awaitingToken) {
+            wake(); // It keeps what it has saved up, or a stream of epochs would starve it.
+            return;
+        }
         fill();
         tokens = Math.min(tokens, context.random().nextDouble());
         wake();
@@ -116,9 +121,11 @@ final class Lane implements RequestPermits {
 
     private void run() {
         woken = false;
+        awaitingToken = false;
         alarm.cancel();
         while (!begun.isEmpty() || (queued() > 0 && underWay < MOST_UNDER_WAY && mayBegin.getAsBoolean())) {
             if (!takeToken()) {
+                awaitingToken = true;
                 Duration untilNext = Spans.ofSeconds((1 - tokens) / rate.getAsDouble());
                 alarm = context.after(Spans.min(LONGEST_SLEEP, untilNext.plusNanos(1000)), this::run);
                 return;

@@ -40,6 +40,9 @@ final class Claim {
     private static final Duration FIRST_WAIT = Duration.ofMillis(300);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
+    /** What the heir expects is only its own view: under a throttle it can be minutes, while the owner releases at once. */
+    private static final Duration LONGEST_FIRST_WAIT = Duration.ofSeconds(6);
+
     private final OwnershipContext ownership;
     private final Context context;
     private final int slot;
@@ -72,7 +75,7 @@ final class Claim {
         requestsLeft = 2;
         blockedBy = releaser;
         ownership.preparation().expect(releaser.box(), slot);
-        retry = context.after(expected, this::queue);
+        retry = context.after(Spans.min(expected, LONGEST_FIRST_WAIT), this::queue);
     }
 
     /** How many it expects to make. */

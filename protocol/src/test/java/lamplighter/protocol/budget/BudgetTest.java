@@ -31,6 +31,19 @@ class BudgetTest {
     }
 
     @Test
+    void aStreamOfEpochsStarvesNoClaim() {
+        read(Priority.CLAIM, 20);
+
+        for (int epoch = 0; epoch < 1000; epoch++) {
+            budget.fleetGiven(100_000, 100_000);
+            budget.ownPart(20, 0);
+            world.runFor(ofSeconds(1).dividedBy(100));
+        }
+
+        assertThat(world.takeCalls()).hasSize(20);
+    }
+
+    @Test
     void retriesPayToo() {
         world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
         budget.fleetGiven(100_000, 100_000);
