@@ -75,3 +75,10 @@ Debian's OpenJDK 25.0.5 for arm64, the archive ran a store, `init`, an edge and 
 a thaw, a killed agent's failover and a drain worked. Emulation lacks the subreaper call, and no real ARM machine has been tried.
 
 The first run had an empty `/proc` by mistake, and the guard took its app for gone. A listing without the guard's own entry now proves nothing.
+
+## Who listens on the port
+
+An outside check found one request in 105,000 answered by a stranger: another program had bound the app's port while the app was starting. An app that
+also listens on `$PORT + 1` could do the same to its neighbour in a wake storm. Comparing the socket's user would have been cheaper, but says nothing
+where apps share one. So before the first request the guard finds the listening socket in `/proc/net/tcp`, and looks for it among the run's descriptors.
+An app that later closes its port and lives on is checked again only once a connection has been refused.

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.Ending;
 import lamplighter.box.process.Runner;
@@ -79,6 +80,16 @@ public final class GuardedLauncher implements Launcher {
     @Override
     public Upstream.@Nullable Check checkFor(int run, String address) {
         return address.endsWith(":" + portsByRun.get(run)) ? null : verdict -> guard.confirm(run, verdict);
+    }
+
+    /** A driver's port is held by its container runtime, which the guard cannot tell from a stranger. */
+    @Override
+    public void confirmListener(int run, Consumer<Boolean> isTheRun) {
+        if (settings.kind() == RunnerSettings.Kind.COMMAND) {
+            guard.confirm(run, isTheRun);
+        } else {
+            isTheRun.accept(true);
+        }
     }
 
     private void complain(String why) {

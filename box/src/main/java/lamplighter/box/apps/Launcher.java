@@ -1,6 +1,7 @@
 package lamplighter.box.apps;
 
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import lamplighter.box.process.Runner;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.transport.http.Upstream;
@@ -12,6 +13,11 @@ public interface Launcher {
 
     /** The run's id, or nothing if the box has no room for another app. The listener is never called from within. */
     OptionalInt launch(Tenure tenure, String app, Runner.Listener listener);
+
+    /** Whether what has just accepted a connection at the run's address is the run, and no other program. */
+    default void confirmListener(int run, Consumer<Boolean> isTheRun) {
+        isTheRun.accept(true);
+    }
 
     /** What must pass for each new connection to the run, or null if nothing else can come to listen at its address. */
     default Upstream.@Nullable Check checkFor(int run, String address) {

@@ -208,20 +208,29 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             if (dial.isSuccess()) {
                 Sockets.closeNow(dial.getNow());
             }
-            Duration age = traffic.now().since(since);
-            if (state != State.WAKING || !target.equals(upstream)) {
-                return;
-            } else if (dial.isSuccess() || (hasListened && dial.cause() instanceof ConnectTimeoutException)) {
-                listens();
-            } else if (lapsed) {
-                traffic.after(LONGEST_POLL, () -> poll(target, traffic.now()));
-            } else if (hasListened && age.compareTo(RELISTEN_TIMEOUT) > 0) {
-                failToListen(RELISTEN_TIMEOUT);
+            if (dial.isSuccess() || (hasListened && dial.cause() instanceof ConnectTimeoutException)) {
+                host.launcher().confirmListener(run, isTheRun -> polled(target, since, isTheRun));
             } else {
-                Duration pause = Spans.min(LONGEST_POLL, Spans.max(SHORTEST_POLL, age.dividedBy(POLLS_PER_AGE)));
-                traffic.after(pause, () -> poll(target, since));
+                polled(target, since, false);
             }
         });
+    }
+
+    private void polled(Upstream target, LocalTick since, boolean listens) {
+        Duration age = traffic.now().since(since);
+        if (state != State.WAKING || !target.equals(upstream)) {
+            return;
+        }
+        if (listens) {
+            listens();
+        } else if (lapsed) {
+            traffic.after(LONGEST_POLL, () -> poll(target, traffic.now()));
+        } else if (hasListened && age.compareTo(RELISTEN_TIMEOUT) > 0) {
+            failToListen(RELISTEN_TIMEOUT);
+        } else {
+            Duration pause = Spans.min(LONGEST_POLL, Spans.max(SHORTEST_POLL, age.dividedBy(POLLS_PER_AGE)));
+            traffic.after(pause, () -> poll(target, since));
+        }
     }
 
     private void listens() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import lamplighter.box.process.Enclosure.SweepResult;
@@ -55,8 +56,13 @@ final class CommandRunner implements Runner {
     }
 
     private static final class RunState {
+        final int port;
         Phase phase = Phase.RUNNING;
         Ending ending = Ending.other("stopped");
+
+        RunState(Run run) {
+            port = run.port();
+        }
     }
 
     CommandRunner(RunnerSettings settings, Scheduler scheduler, Listener listener) {
@@ -76,7 +82,7 @@ final class CommandRunner implements Runner {
 
     @Override
     public void start(Run run) {
-        var state = new RunState();
+        var state = new RunState(run);
         states.put(run.id(), state);
         Process process;
         try {
@@ -140,7 +146,7 @@ final class CommandRunner implements Runner {
 
     @Override
     public void adopt(Run run) {
-        states.put(run.id(), new RunState());
+        states.put(run.id(), new RunState(run));
     }
 
     @Override
@@ -166,7 +172,21 @@ final class CommandRunner implements Runner {
 
     @Override
     public void confirm(int run, Consumer<Boolean> stillRuns) {
-        stillRuns.accept(states.containsKey(run));
+        RunState state = states.get(run);
+        stillRuns.accept(state != null
+                && ListeningSocket.on(state.port)
+                        .filter(socket -> isHeldBy(run, socket))
+                        .isPresent());
+    }
+
+    /** It is nearly always the first process's, which saves a look at every other. */
+    private boolean isHeldBy(int run, ListeningSocket socket) {
+        if (runsByFirstProcess.entrySet().stream()
+                .anyMatch(first -> first.getValue() == run && socket.mayBeHeldBy(first.getKey()))) {
+            return true;
+        }
+        return escaped.search().enclosed().stream()
+                .anyMatch(pid -> processes.runOf(pid).equals(OptionalInt.of(run)) && socket.mayBeHeldBy(pid));
     }
 
     @Override

@@ -20,7 +20,7 @@ public interface Runner {
     /** Never thaws first. */
     void kill(int run);
 
-    /** Whether the run is found alive after this call. Answers for one run come in the order of the questions. */
+    /** Whether what listens at its address is found to be the run, after this call. Answers for one run come in the order of the questions. */
     void confirm(int run, Consumer<Boolean> stillRuns);
 
     void setFrozen(boolean frozen);

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -109,8 +113,26 @@ class WakeIT {
     }
 
     @Test
-    void appThatNeverListensIsKilled() {
-        assertThat(refusal(edge.request("GET", "mute.test", "/"))).isEqualTo("app-failed");
+    void appThatNeverListensIsKilledAndAStrangerOnItsPortGetsNoRequest() throws IOException {
+        var reply =
+                CompletableFuture.supplyAsync(() -> edge.request("GET", "mute.test", "/"), Thread::startVirtualThread);
+        long pid = await().atMost(Duration.ofSeconds(60))
+                .until(() -> probe.moments("mute.test"), seen -> !seen.isEmpty())
+                .getFirst()
+                .pid();
+        String environment = "\0" + Files.readString(Path.of("/proc/" + pid + "/environ"));
+        int port = Integer.parseInt(environment.replaceAll("(?s).*\0PORT=([0-9]+).*", "$1"));
+        var stranger =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/", exchange -> {
+                    exchange.sendResponseHeaders(204, -1);
+                    exchange.close();
+                });
+        stranger.start();
+        try {
+            assertThat(refusal(reply.join())).isEqualTo("app-failed");
+        } finally {
+            stranger.stop(0);
+        }
 
         assertThat(probe.moments("mute.test")).isNotEmpty().noneMatch(moment -> Probe.isAlive(moment.pid()));
     }
