@@ -14,7 +14,7 @@ from pathlib import Path
 DEPLOY = Path("/opt/lamplighter/deploy")
 UNIT = Path("/sys/fs/cgroup/system.slice/lamplighter-box.service")
 OVERRIDE = Path("/etc/systemd/system/lamplighter-box.service.d/check.conf")
-PATIENCE_S = 240
+TIMEOUT_S = 240
 BUCKET = {
     "LAMPLIGHTER_BUCKET": "s3://fleet",
     "LAMPLIGHTER_ENDPOINT": "http://127.0.0.1:9000",
@@ -38,7 +38,7 @@ def sh(script: str) -> str:
 
 def eventually(what: str, condition: Callable[[], object]) -> None:
     """Waits for a condition, and shows the box's log if that is in vain."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         if time.monotonic() > deadline:
             raise AssertionError(f"never happened: {what}\n{sh('journalctl -u lamplighter-box -n 40 -o cat')}")
@@ -50,7 +50,7 @@ def in_app(app: str, script: str) -> str:
     outputs: list[str] = []
 
     def attempt() -> bool:
-        connection = http.client.HTTPConnection("127.0.0.1:8080", timeout=PATIENCE_S)
+        connection = http.client.HTTPConnection("127.0.0.1:8080", timeout=TIMEOUT_S)
         try:
             connection.request("POST", "/", script, {"Host": app})
             reply = connection.getresponse()

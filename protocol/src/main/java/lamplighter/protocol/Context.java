@@ -23,7 +23,7 @@ public record Context(
         this(scheduler, bucket, random, events, new BucketHealth(), Json::decode, RequestPermits.RESERVED);
     }
 
-    /** The same, with calls that wait for these turns. */
+    /** The same, with calls that wait for these permits. */
     public Context taking(RequestPermits others) {
         return new Context(scheduler, bucket, random, events, bucketHealth, decoder, others);
     }

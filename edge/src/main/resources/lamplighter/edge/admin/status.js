@@ -13,7 +13,7 @@
 
 const POLL_MS = 1000;
 const TYPING_MS = 200;
-const PATIENCE_MS = 10000;
+const TIMEOUT_MS = 10000;
 
 /** @param {string} id */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -141,7 +141,7 @@ function show(status) {
 async function get(path) {
   // The page's own address may hold the token as a password, which fetch refuses.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(`status ${response.status}`);
   return response.json();
 }
