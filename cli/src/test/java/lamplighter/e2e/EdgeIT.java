@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lamplighter.e2e.tools.Tools;
@@ -163,6 +165,42 @@ class EdgeIT {
             client.get();
         }
         assertThat(edge.served("shop.example").path("count").asInt()).isEqualTo(acknowledged.get());
+    }
+
+    /** A busy edge has no CPU to spare for compiling its request path again. The thresholds spare a long warm-up. */
+    @Test
+    void aDeathFindsNoBranchLeftOutOfTheCompiledCode() throws Exception {
+        Path jit = dir.resolve("jit.log");
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("cluster", "set", "lease=4s");
+            Map<String, Daemon> boxes = Map.of("a", cluster.box("a"), "b", cluster.box("b"));
+            cluster.ok("hosts", "add", "shop.example");
+            cluster.awaitSettled(2);
+            Daemon edge = edge(
+                    cluster.endpoint(),
+                    "-XX:CompileThresholdScaling=0.05 -Xlog:jit+compilation=debug,deoptimization=debug:file=" + jit);
+            try {
+                edge.awaitListening();
+                String owner = edge.served("shop.example").path("box").asText();
+                var optimised = Pattern.compile(" 4 +lamplighter\\.protocol\\.routing\\.");
+                await().atMost(Cluster.PATIENCE).until(() -> {
+                    for (int i = 0; i < 200; i++) {
+                        edge.request("GET", "shop.example", "/");
+                    }
+                    return optimised.matcher(Files.readString(jit)).find();
+                });
+
+                boxes.get(owner).powerOff();
+                edge.served(
+                        "shop.example", answer -> !answer.path("box").asText().equals(owner));
+            } finally {
+                edge.powerOff();
+            }
+        }
+
+        assertThat(Files.readAllLines(jit))
+                .filteredOn(line -> line.matches(".* (unstable_if|class_check|speculate_class_check) .*"))
+                .isEmpty();
     }
 
     /** With no bucket, every request is held. A gigabyte is offered to an edge that has 64 MiB. */
