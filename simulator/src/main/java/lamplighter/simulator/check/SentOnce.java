@@ -1,5 +1,6 @@
 package lamplighter.simulator.check;
 
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.EdgeMachine;
@@ -16,11 +17,10 @@ final class SentOnce extends Checker {
         super(fleet, history);
     }
 
+    /** For good, since a read that was kept under the setting may be sent after it is off again. */
     @Override
-    public void forwarded(EdgeMachine edge, Decision.Forward route) {
-        // For good, since a read that was kept under the setting may be sent after it is off again.
-        readsMayRepeat |=
-                history.roster().settings().retryReads() || edge.settings().retryReads();
+    public void rosterWritten(Roster before, Roster after) {
+        readsMayRepeat |= after.settings().retryReads();
     }
 
     @Override

@@ -69,9 +69,6 @@ public final class EdgeMachine extends Machine {
         return linksOpened;
     }
 
-    public Settings settings() {
-        return router.settings();
-    }
 
     Routing routing() {
         return router;
