@@ -52,7 +52,7 @@ final class Reachability {
     boolean isStuck(Holdings holdings) {
         return (holdings.isStuck() || follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0)
                 && lease.runsOnBeats()
-                && context.elapsed(runningSince.orLater(context.bucketHealth().returnedAt()), LATELY)
+                && context.elapsed(runningSince.orLater(beats.steadySince()), LATELY)
                 && !context.bucketHealth().throttling(context.now());
     }
 }

@@ -28,7 +28,7 @@ public final class BucketHealth {
     private static final double LASTING_WEIGHT = 0.06;
     private static final double CHOKED = 0.55;
     private static final Duration SLOW = Duration.ofMillis(300);
-    private static final Duration OUTAGE = Duration.ofSeconds(2);
+    public static final Duration OUTAGE = Duration.ofSeconds(2);
 
     /** Up to this share of the latest calls, refusals are no brown-out. It takes two in a row to pass it. */
     private static final double STRAY_REFUSALS = 0.4;

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.bucket.PutResult;
@@ -75,6 +76,7 @@ public final class BeatWriter {
 
     private Scheduler.Timer step = Scheduler.Timer.NONE;
     private @Nullable LocalTick roundBegan;
+    private LocalTick steadySince = LocalTick.LONG_AGO;
 
     private boolean reading;
     /** The first beat to say all that there is to say. */
@@ -102,6 +104,11 @@ public final class BeatWriter {
 
     public LocalTick lastLanded() {
         return lastLanded;
+    }
+
+    /** Since when no beat has had to wait out an outage. Unlike the bucket's health, it says nothing of other calls. */
+    public LocalTick steadySince() {
+        return roundBegan != null && context.elapsed(roundBegan, BucketHealth.OUTAGE) ? context.now() : steadySince;
     }
 
     /** The earliest that anyone may seal this incarnation, whichever of its beats the bucket holds. */
@@ -214,6 +221,7 @@ public final class BeatWriter {
         acknowledged = unsettled.getOrDefault(landed, EXPIRED);
         unsettled.clear();
         strictestUnsettled = null;
+        steadySince = steadySince();
         roundBegan = null;
 
         // Boxes that stretch their leases together would otherwise beat in waves.

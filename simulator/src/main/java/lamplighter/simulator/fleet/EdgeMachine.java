@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
@@ -68,7 +67,6 @@ public final class EdgeMachine extends Machine {
     public int linksOpened() {
         return linksOpened;
     }
-
 
     Routing routing() {
         return router;
