@@ -1,0 +1,51 @@
+package lamplighter.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import lamplighter.transport.http.Relay;
+import lamplighter.transport.net.EventLoops;
+import org.junit.jupiter.api.Test;
+
+class AcceptTest {
+    private static final int CLIENTS = 50;
+
+    /** With one for each pass, a busy loop would leave new clients in the listen queue until they time out. */
+    @Test
+    void aBusyLoopTakesTheWaitingConnectionsInOnePass() throws Exception {
+        var group = EventLoops.create("test", 1);
+        var clients = new ArrayList<RawClient>();
+        var busy = new CompletableFuture<Void>();
+        var accepted = new AtomicInteger();
+        var afterFirstPass = new CompletableFuture<Integer>();
+        try (var relay = Relay.toApps(group, Chain.limits(100, 0, Duration.ofMinutes(1)), _ -> {})) {
+            var address = relay.listen(Chain.ANY_PORT, channel -> {
+                accepted.incrementAndGet();
+                channel.eventLoop().execute(() -> afterFirstPass.complete(accepted.get()));
+            });
+            var began = new CompletableFuture<Void>();
+            group.execute(() -> {
+                began.complete(null);
+                busy.join();
+            });
+            began.get(30, SECONDS);
+            for (int i = 0; i < CLIENTS; i++) {
+                clients.add(new RawClient(address));
+            }
+
+            busy.complete(null);
+
+            assertThat(afterFirstPass.get(30, SECONDS)).isEqualTo(CLIENTS);
+        } finally {
+            busy.complete(null);
+            for (RawClient client : clients) {
+                client.close();
+            }
+            group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+        }
+    }
+}
