@@ -41,7 +41,7 @@ Four fleets ran side by side, three times over, and the settings changed machine
 - Median bucket requests a second, commits and failovers included: 569 to 616 by default (0.3.0: 548 to 557), and 315 to 320 with witnesses (352). The fullest box held 1.03 to 1.05 times the mean (1.16 to 1.21).
 - "All bound" is when `status` first said so, which is a second or two late.
 - **A starved VM moves slots.** In 7214 the host took 30 to 56% of one VM's CPU. Before any fault, eight of its boxes gave up 108 slots as unreachable. With the rebalancing that followed, 1,041 hostnames moved, and reads in those handovers took 15 s at p99.
-- **With `witness-lease=1s`, healthy boxes were sealed while fleets started,** when each VM launches some 60 JVMs and then imports: 0, 1 and 2 in these runs, and 17 in the run with that starved VM below. None was sealed after time 0.
+- **With `witness-lease=1s`, healthy boxes were sealed while fleets started,** when each VM launches some 60 JVMs and then imports: 0, 1 and 2 in these runs, and 17 in the ten-minute outage's fleet, which had that starved VM. None was sealed after time 0.
   The start also stretches the stated leases, to 1.25 to 1.5 s at the median, for two minutes. Only in 7222 did every death come after that.
 
 ### Outages
@@ -55,6 +55,31 @@ Seeds 7221 and 7223 began with these, and the first death came a minute after th
 | Killed, and away for 22 s | 4.6 | 4.8 | 35,618 | 34,382 | 166 | 173 |
 
 The target of 2 s is missed by both, and 0.4.0 was the slower after a pause.
+
+### Ten minutes without the store
+
+d575f04, seed 7224: 603 boxes with all five settings, `ride-out=on` among them. The store was killed for 601 s. **1,952 of 1,237,169 reads failed, which misses the target of none.** All was served again
+4.35 s after the store's return, no box was sealed, and no promise broke. Writes failed, as they must.
+
+This fleet had the starved VM. Just as the store died, a box there was handing its slots over as unreachable. One slot had been released and not yet claimed, and failed 22 reads as `bucket-away`.
+The other reads, on some 25 slots, were refused as `moving` until the store came back. The likely cause is that a box closes a slot for a handover, cannot store the release, and never opens it again.
+
+## The growth size, on separate VMs
+
+5447979: 2,994 boxes, each a process, a million hostnames and eight edges, in the same three sites. There were 4,000 requests a second, for 30,000 of the hostnames, and one in three was probed.
+A VM of 8 cores had 165 boxes, or 99 with witnesses. Victims died two at a time. The site had 990 boxes and two edges. No promise broke.
+
+| | seed | 24 deaths: dark p50 / p99; lost | site: all rebound | site: dark p50 / p99; lost | all bound | bucket requests a second |
+|---|---|---|---|---|---|---|
+| Default | 7231 | 9.16 / 11.13; 0.81 | **31.6** | 13.7 / 29.2; 9.80 | 59.9 | 1,674 |
+| Witnessed, with `orphan-wait` and `retry-reads` | 7232 | Not measured. All rebound within 2.47. | **35.5** | 25.8 / 34.5; 8.75 | 59.8 | 895 |
+| 0.3.0, [earlier](failed-requests.md) | | 11.98 / 13.57; 11.94 | 25.7 | lost 16.73 | | |
+
+- **A site's loss is slower than with 0.3.0,** and far from the targets of 18 and 10 s. The simulator had given 17.1 s. The seals were on time, but the claims crawled: 1,589, 938 and 190 in
+  successive tens of seconds by default, and 815, 480, 246 and 1,211 with witnesses. The store throttled 19,215 and 23,734 requests, and some boxes handed slots over as unwell.
+- In the witnessed run, the single deaths were made too early, while the drill was still warming up. Only the store's log dates their recovery. Its hub was saturated for 13 s.
+- With witnesses, 24 healthy boxes were sealed while the fleet started, and none afterwards.
+- The bucket's figure is the median second, with commits and failovers. The reports' `peak` (183,355 here) cannot be real, and is probably the meter's first reading.
 
 ## One VM of 8 cores for each run
 
@@ -97,3 +122,15 @@ every event 130 s later (5dfa36b, seeds 7307 to 7311). No box without a fault wa
 | 3.5s | 3.96 / 4.97 | 3.80 / 4.55 | 3.5 / 7.5 | 6, 0, 0, 0, 0, 0 | 2 |
 
 A lease that the machine cannot keep is worse than a longer one. At 500ms, two of the twelve deaths were not sealed within 8 s, and the last slot was rebound after 27 s.
+
+## Simulator campaigns
+
+Where fewer seeds ran than were planned, the slowest VM was stopped early.
+
+| commit | small seeds | failures | reference seeds | failures |
+|---|---|---|---|---|
+| 6df9c19 | 99,600 or more, from 70000001 | `RightBox` 14 (70006602, ...); `SealedMeansStopped` 70095006; `Recovers` 70001099; `DeathKnownIn45` 70013296, 70043170, 70079505 | 292, from 70500001 | `ReboundIn60` 70500062, 70500098, 70500142, 70500199 |
+| 27ad00f | 100,000, from 72000001 | `SentOnce` 72069504; `DeathKnownIn45` 72046838; `ReboundIn60` 72036966, 72072542, 72078309 | | |
+| 5447979 | 98,766, from 74000001 | `LawfulHandover` 74099201; `ReboundIn60` 74084400 | 294, from 73500001 | `ReboundIn60` 73500161, 73500170, 73500175, 73500262; `DeathKnownIn45` 73500029, 73500216 |
+
+`bin/simulate planted` stopped at 6df9c19 and at 27ad00f, each time on a planted bug that no longer compiled. The test that they fit the source does not compile them.
