@@ -45,6 +45,7 @@ final class Edge implements AutoCloseable {
             Context writer,
             ProxyOptions options,
             AdminServer admin) {
+        FailureClasses.initialise();
         this.node = node;
         var profile = new EdgeProfile(name, pool, identity.fingerprint());
         Context context = node.context();
