@@ -64,6 +64,8 @@ d575f04, seed 7224: 603 boxes with all five settings, `ride-out=on` among them. 
 This fleet had the starved VM. Just as the store died, a box there was handing its slots over as unreachable. One slot had been released and not yet claimed, and failed 22 reads as `bucket-away`.
 The other reads, on some 25 slots, were refused as `moving` until the store came back. The likely cause is that a box closes a slot for a handover, cannot store the release, and never opens it again.
 
+With nothing moving, the same outage failed **none of 620,120 reads**, and none waited (5447979, seed 7332; 90 boxes, each a process, on one VM; 1,000 requests a second).
+
 ## The growth size, on separate VMs
 
 5447979: 2,994 boxes, each a process, a million hostnames and eight edges, in the same three sites. There were 4,000 requests a second, for 30,000 of the hostnames, and one in three was probed.
@@ -94,12 +96,16 @@ Drill, store, edges and boxes share the VM. At 600 boxes, 200 share each process
 | `deaths-in-commit-storm-small` | 5dfa36b; 7305 | 7.18 / 9.89. 4 reads and 19,309 writes failed. | 34.8 / never. 249 and 15,064. **Promises broke, 37 times.** | 1; 0 |
 | `app-mix-deploy` | 5dfa36b; 7301 | **7,145 requests failed,** and 8 long. Reads in a handover 32.6 at p99. | None, and 18 long. 6.8. | 103; 28 |
 | | 27ad00f; 7321 | **7,827 failed,** and 7 long. 34.1. | None, and 19 long. 8.7. | 107; 87 |
+| | 4b185f3; 7341 | 49 failed. | | 65 |
 | `site-loses-bucket` | 5dfa36b; 7303 (0.3.0: 7312) | **14,300 failed,** 10,388 of them bystanders'. Rebound in 34.0. 4 healthy boxes sealed. | 3,069 and 84. 17.2. None. | 46; 21 |
 | | 27ad00f; 7323 | **85,839 failed.** Rebound in 45.2. 28 healthy boxes sealed. | | 79 |
+| | 4b185f3; 7342 | 1,245 failed, none of them a bystander's. No healthy box sealed. | | 10 |
+| | 4b185f3; 7343 | **14,203 failed,** 10,917 of them bystanders'. No healthy box sealed. | | 37 |
 | `unreachable`, ten boxes | 27ad00f; 7322 (0.3.0: 7302) | 5.15 / 15.18. Lost 1.48. | 20.1 / 25.7. Lost 18.7. | 4; 7 |
 | The same, a pool | | 8.52 / 33.0. Lost 0.79. 1,136 bystanders' requests failed. | 25.7 / never. Lost 35.9. 1,124. | |
 
 - **On a machine that is out of CPU, 0.4.0 fell much further behind than 0.3.0** in `app-mix-deploy` and `site-loses-bucket`. The failures were `overloaded`, `box-silent` and no reply.
+  4b185f3 keeps the edge's compiled code through a death, and 6952835 also accepts connections faster.
 - **Cold edges no longer move slots.** At 8246412, three edges that started together on such a VM had healthy boxes give up thousands of slots. The drill then started its edges in turn, which hid the fault, and that was undone.
   Since 289bf85, no `deaths` run of three made a stray move or sealed a healthy box, saturated or not. Those edges took 8 to 19 s to serve.
 - **The real apps' p99 is not the apps' doing.** A run has about 140 slots, so its p99 is the second worst of them. In the traced runs, seals came 5.9 to 7.4 s after the death, and nearly all claims within 0.5 s more.
@@ -134,3 +140,4 @@ Where fewer seeds ran than were planned, the slowest VM was stopped early.
 | 5447979 | 98,766, from 74000001 | `LawfulHandover` 74099201; `ReboundIn60` 74084400 | 294, from 73500001 | `ReboundIn60` 73500161, 73500170, 73500175, 73500262; `DeathKnownIn45` 73500029, 73500216 |
 
 `bin/simulate planted` stopped at 6df9c19 and at 27ad00f, each time on a planted bug that no longer compiled. The test that they fit the source does not compile them.
+At 4b185f3 it caught **33 of 33**.
