@@ -47,6 +47,9 @@ The seven pairs of 3 s ranged from 0.81 to 1.06×, on the shared machine. A few 
 
 ## Still open
 
+- **The target is still missed.** With all the changes, `app-mix-deaths-at-peak` itself failed 4,031 bystanders' requests, of 309,456 requests in all, at 3,868 a second. Nine in ten of
+  all failures came between 50 and 75 s. That was on the shared machine at a load average of 55 to 80, so it does not compare with the dedicated one's figures.
+  An earlier try ended before time 0, when a stall in the first step of the ramp left no rate that held.
 - Bystanders wait for seconds. The code for new connections and handshakes turns hot only at a death, and compiling it takes a quarter of the core.
   The drill's edges size their compiler's threads for the whole machine, and three compile the same code on one core.
 - **An edge past its peak does not shed load.** In three runs with the flags, the edges were confined after 10 s, while still compiling. They fell behind before any death, never
