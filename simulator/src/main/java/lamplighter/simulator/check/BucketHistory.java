@@ -197,6 +197,12 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
             for (RosterHead.Step step : steps.subList(steps.size() - news, steps.size())) {
                 after = after.next(step.change());
             }
+            for (Departure gone : roster.unconfirmed()) {
+                IncarnationHistory life = lives.get(gone.incarnation());
+                if (life != null && after.departure(gone.incarnation()) == null) {
+                    life.setUnconfirmed(false); // Once confirmed, an old departure is forgotten in the same write.
+                }
+            }
             for (Departure gone : after.departures()) {
                 IncarnationHistory life = lives.get(gone.incarnation());
                 if (life != null && gone.mayRideOn() == null) {

@@ -33,6 +33,14 @@ final class RightBox extends Checker {
         }
     }
 
+    /** Where {@code If-Match} creates a missing key, so can a first claim. */
+    @Override
+    public void bindingCreated(Binding binding) {
+        if (binding.owner() != null) {
+            claims.put(new Claim(binding.slot(), binding.generation()), binding.owner().incarnation());
+        }
+    }
+
     @Override
     public void forwarded(EdgeMachine edge, Decision.Forward route) {
         if (history.isDamaged()) {
