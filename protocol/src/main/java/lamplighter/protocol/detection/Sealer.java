@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
@@ -64,7 +65,15 @@ public final class Sealer {
                     case SealRule.Revoke(WitnessTerm term) ->
                         withdrawals.revoke(
                                 observed.box, requireNonNull(observed.beat()).incarnation(), term);
-                    case SealRule.Seal seal -> seal(observed, requireNonNull(observed.beat()), seal);
+                    case SealRule.Seal seal -> {
+                        // Withdrawals can come while listings hang. Where If-Match creates a missing key, a seal of a
+                        // version that was long since replaced would land if the newer one had been deleted.
+                        if (seal.witnessed() && context.elapsed(observed.seenAt, Timings.BEAT_SLACK)) {
+                            scanner.read(observed);
+                        } else {
+                            seal(observed, requireNonNull(observed.beat()), seal);
+                        }
+                    }
                 }
             }
         }

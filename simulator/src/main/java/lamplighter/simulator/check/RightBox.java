@@ -37,7 +37,9 @@ final class RightBox extends Checker {
     @Override
     public void bindingCreated(Binding binding) {
         if (binding.owner() != null) {
-            claims.put(new Claim(binding.slot(), binding.generation()), binding.owner().incarnation());
+            claims.put(
+                    new Claim(binding.slot(), binding.generation()),
+                    binding.owner().incarnation());
         }
     }
 
