@@ -89,6 +89,7 @@ Drill, store, edges and boxes share the VM. At 600 boxes, 200 share each process
 
 | scenario | commit; seeds | 0.4.0 | 0.3.0 | saturated: 0.4.0; 0.3.0 |
 |---|---|---|---|---|
+| `silent-deaths` | 6952835; 7351 | **100 deaths: 6.91 / 7.79,** at worst 10.92. 72 of 740,000 requests failed, none of them a bystander's. No promise broke. | | 0 |
 | `deaths` | 6df9c19; 7101 to 7103 | 150 deaths: 7.32 / 10.46. Lost 0.53. 167 bystanders' requests failed. | | 20, 16, 55 |
 | `app-mix-deaths` | 6df9c19; 7104 to 7106 | 30 deaths, beyond the app's start: 7.33 / 10.88. Lost 0.67. 89 long requests failed. | 7.45 / 8.96. Lost 7.53. 218 long. | 7 to 14; 1 to 3 |
 | `crashes-then-site` | 5dfa36b; 7306 | Crashes 0.82 / 1.60. Site rebound in 10.17, lost 0.93. New hostname 2.67. | 0.88 / 1.85. 14.59, lost 10.54. 1.76. | 8; 7 |
@@ -97,21 +98,25 @@ Drill, store, edges and boxes share the VM. At 600 boxes, 200 share each process
 | `app-mix-deploy` | 5dfa36b; 7301 | **7,145 requests failed,** and 8 long. Reads in a handover 32.6 at p99. | None, and 18 long. 6.8. | 103; 28 |
 | | 27ad00f; 7321 | **7,827 failed,** and 7 long. 34.1. | None, and 19 long. 8.7. | 107; 87 |
 | | 4b185f3; 7341 | 49 failed. | | 65 |
+| | 6952835; 7361 | **2,992 failed.** | | 72 |
 | `site-loses-bucket` | 5dfa36b; 7303 (0.3.0: 7312) | **14,300 failed,** 10,388 of them bystanders'. Rebound in 34.0. 4 healthy boxes sealed. | 3,069 and 84. 17.2. None. | 46; 21 |
 | | 27ad00f; 7323 | **85,839 failed.** Rebound in 45.2. 28 healthy boxes sealed. | | 79 |
 | | 4b185f3; 7342 | 1,245 failed, none of them a bystander's. No healthy box sealed. | | 10 |
 | | 4b185f3; 7343 | **14,203 failed,** 10,917 of them bystanders'. No healthy box sealed. | | 37 |
+| | 6952835; 7362 | 542 failed, none of them a bystander's. No healthy box sealed. | | 10 |
+| | 6952835; 7363 | **9,331 failed,** 6,928 of them bystanders'. 38 healthy boxes sealed. | | 28 |
 | `unreachable`, ten boxes | 27ad00f; 7322 (0.3.0: 7302) | 5.15 / 15.18. Lost 1.48. | 20.1 / 25.7. Lost 18.7. | 4; 7 |
 | The same, a pool | | 8.52 / 33.0. Lost 0.79. 1,136 bystanders' requests failed. | 25.7 / never. Lost 35.9. 1,124. | |
 
 - **On a machine that is out of CPU, 0.4.0 fell much further behind than 0.3.0** in `app-mix-deploy` and `site-loses-bucket`. The failures were `overloaded`, `box-silent` and no reply.
-  4b185f3 keeps the edge's compiled code through a death, and 6952835 also accepts connections faster.
+  4b185f3 keeps the edge's compiled code through a death, and 6952835 also accepts connections faster. They narrow the gap, but a saturated VM still fails requests that 0.3.0 served.
 - **Cold edges no longer move slots.** At 8246412, three edges that started together on such a VM had healthy boxes give up thousands of slots. The drill then started its edges in turn, which hid the fault, and that was undone.
   Since 289bf85, no `deaths` run of three made a stray move or sealed a healthy box, saturated or not. Those edges took 8 to 19 s to serve.
 - **The real apps' p99 is not the apps' doing.** A run has about 140 slots, so its p99 is the second worst of them. In the traced runs, seals came 5.9 to 7.4 s after the death, and nearly all claims within 0.5 s more.
   The worst slots had an heir that died too, or a claim that landed 2.5 to 4 s after its fellows (3 of about 280; 0.3.0: 1 of 140). A stall of the store would explain that, but it was not confirmed.
 - **The pool's row is not to be trusted.** In all three `unreachable` runs, the drill's own relay threads died, probably at its limit of 20,000 descriptors, and the drill failed itself. The first run of 0.4.0 (7302) then never ended.
   In that run 15 boxes were also sealed while the fleet started.
+- An earlier `silent-deaths` (5447979, seed 7331) failed 159 requests, but a time limit of ours ended it before it was judged.
 - 0.3.0's first try at `site-loses-bucket` (7303) ended at once: its `init` does not retry a 500.
 
 ### The short lease against pauses
@@ -129,15 +134,40 @@ every event 130 s later (5dfa36b, seeds 7307 to 7311). No box without a fault wa
 
 A lease that the machine cannot keep is worse than a longer one. At 500ms, two of the twelve deaths were not sealed within 8 s, and the last slot was rebound after 27 s.
 
+## Two long runs
+
+Both ran 6df9c19, for 51 minutes and not an hour. Neither broke a promise.
+
+**The soak** (seed 7001) was `soak.json` cut to one VM: 90 boxes, each a process, 6,000 hostnames, 1,000 requests a second, and half its restarts, pauses and drains.
+
+| | |
+|---|---|
+| Failed | 74 reads and 75 writes of 3,051,000 requests, none of them a bystander's |
+| Healthy boxes sealed; stray moves | 0; 0 |
+| Agent crashes; pauses of 12 s: dark p50 / p99 | 0.57 / 1.00; 7.21 / 8.07 |
+| An agent with its guard | 108.6 MB, and 1.9% of a core under this load |
+| Growth | None in 17 of 18 measures. One box of 77 gained 28 descriptors, while the median fell by one. |
+| Outages of 5 and 22 s | 2 and 1 reads failed, and all was served again after 12.2 and 9.6 s. The other faults went on meanwhile. |
+
+**Wake storms** (seed 7002) ran `witness=on witness-lease=1s` with no fault. Thirty boxes with real apps shared three VMs of 8 cores, behind three edges of 2 cores each. 300 apps took 4,000 requests a second,
+with 90 long ones open. Each minute, 600 more apps were asked for at once, and slept again after 20 s. The VMs were 52 to 69% busy on average, and those with boxes were saturated for 2 to 7% of the time.
+
+- **One healthy box was sealed,** after 46 minutes, which misses the target of none. Leases lapsed 41 times.
+- Stretching did much of the work: the stated lease was 1.25 s at the median, and 2 to 3.25 s at p99 once the fleet had settled.
+- One other box gave up its 30 slots as unreachable.
+- 1,788 of 12,204,000 requests failed, 1,600 of them as `overloaded`, and so did 32 long ones. Reads took 3.4 s at p99. Of the storms' own requests, two failed.
+- The drill flagged growth in some boxes' descriptors and committed heap, and 3 MB in one edge's live heap. The boxes' medians were flat, and the edges' rose by 1.7 MB.
+
 ## Simulator campaigns
 
-Where fewer seeds ran than were planned, the slowest VM was stopped early.
+Where fewer seeds ran than were planned, the slowest VMs were stopped early. Faults were mended between campaigns.
 
 | commit | small seeds | failures | reference seeds | failures |
 |---|---|---|---|---|
 | 6df9c19 | 99,600 or more, from 70000001 | `RightBox` 14 (70006602, ...); `SealedMeansStopped` 70095006; `Recovers` 70001099; `DeathKnownIn45` 70013296, 70043170, 70079505 | 292, from 70500001 | `ReboundIn60` 70500062, 70500098, 70500142, 70500199 |
 | 27ad00f | 100,000, from 72000001 | `SentOnce` 72069504; `DeathKnownIn45` 72046838; `ReboundIn60` 72036966, 72072542, 72078309 | | |
 | 5447979 | 98,766, from 74000001 | `LawfulHandover` 74099201; `ReboundIn60` 74084400 | 294, from 73500001 | `ReboundIn60` 73500161, 73500170, 73500175, 73500262; `DeathKnownIn45` 73500029, 73500216 |
+| 6952835 | 100,000, from 75000001 | `SealedMeansStopped` 75096375; `RightBox` 75087765; `DeathKnownIn45` 75057746, 75059785 | 296, from 75500001 | `OneServer` 75500156, 75500230 |
 
 `bin/simulate planted` stopped at 6df9c19 and at 27ad00f, each time on a planted bug that no longer compiled. The test that they fit the source does not compile them.
-At 4b185f3 it caught **33 of 33**.
+At 4b185f3 and 6952835 it caught **33 of 33**.
