@@ -1,6 +1,7 @@
 package lamplighter.simulator.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -196,18 +197,17 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
             Roster after = fresh ? Roster.EMPTY : roster;
             for (RosterHead.Step step : steps.subList(steps.size() - news, steps.size())) {
                 after = after.next(step.change());
-            }
-            for (Departure gone : roster.unconfirmed()) {
-                IncarnationHistory life = lives.get(gone.incarnation());
-                if (life != null && after.departure(gone.incarnation()) == null) {
-                    life.setUnconfirmed(false); // Once confirmed, an old departure is forgotten in the same write.
+                // Read from the change, since the roster forgets an old departure in the write that confirms it.
+                for (Departure gone : requireNonNullElse(step.change().left(), List.<Departure>of())) {
+                    IncarnationHistory life = lives.get(gone.incarnation());
+                    if (life != null && gone.mayRideOn() == null) {
+                        life.setUnconfirmed(false);
+                    }
                 }
             }
             for (Departure gone : after.departures()) {
                 IncarnationHistory life = lives.get(gone.incarnation());
-                if (life != null && gone.mayRideOn() == null) {
-                    life.setUnconfirmed(false);
-                } else if (life != null && !life.isSealed()) { // Its beat was lost, and a twin took the name.
+                if (life != null && gone.mayRideOn() != null && !life.isSealed()) { // A twin took its lost beat's name.
                     life.setUnconfirmed(true);
                 }
             }
