@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Scores each lease over a year at the reference size, and draws docs/images/lease-curve.svg.
+"""Scores each lease over a year at the reference size, and draws journal/lease-curve.svg.
 
-Dark times and request rates are inputs, from docs/performance.md. The scores and costs are arithmetic on them.
+Dark times and request rates are inputs, from journal/figures-0.3.0.md. The scores and costs are arithmetic on them.
 """
 
 from collections.abc import Callable
@@ -104,7 +104,7 @@ def main() -> None:
         panel(470, "dollars a month", lambda lease: lease.dollars_a_month),
         panel(700, "yearly dark s per hostname", lambda lease: lease.year(1, True)),
     ]
-    Path(__file__).parent.parent.joinpath("docs/images/lease-curve.svg").write_text(
+    Path(__file__).parent.parent.joinpath("journal/lease-curve.svg").write_text(
         '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 920 250" font-family="sans-serif" font-size="12"'
         ' text-anchor="middle">\n<rect width="920" height="250" fill="#fff"/>\n'
         + "\n".join(panels)

@@ -112,7 +112,7 @@ and the modelled p99 for deaths in the next half minute was 18 s instead of 9.2 
 
 ## The default lease
 
-[Performance](../docs/performance.md#choosing-the-lease) has the curve. Through the bucket alone, the fleet rides out an
+[The figures of 0.3.0](figures-0.3.0.md#choosing-the-lease) have the curve. Through the bucket alone, the fleet rides out an
 outage of three quarters of the lease, less a second. So 5 s needs a lease of 8 s, and a p99 of 10 s allows 9 s at most.
 The yearly score prefers a longer lease, because outages cost far more than deaths; the failover target decided.
 Larger fleets get the shortest lease whose beats fit 36% of the budget: 12.5 s at 3,000 boxes.
