@@ -104,7 +104,7 @@ Drill, store, edges and boxes share the VM. At 600 boxes, 200 share each process
 | | 4b185f3; 7342 | 1,245 failed, none of them a bystander's. No healthy box sealed. | | 10 |
 | | 4b185f3; 7343 | **14,203 failed,** 10,917 of them bystanders'. No healthy box sealed. | | 37 |
 | | 6952835; 7362 | 542 failed, none of them a bystander's. No healthy box sealed. | | 10 |
-| | 6952835; 7363 | **9,331 failed,** 6,928 of them bystanders'. 38 healthy boxes sealed. | | 28 |
+| | 6952835; 7363 | **9,331 failed,** 6,928 of them bystanders'. 38 healthy boxes sealed, some or all while the fleet started. | | 28 |
 | `unreachable`, ten boxes | 27ad00f; 7322 (0.3.0: 7302) | 5.15 / 15.18. Lost 1.48. | 20.1 / 25.7. Lost 18.7. | 4; 7 |
 | The same, a pool | | 8.52 / 33.0. Lost 0.79. 1,136 bystanders' requests failed. | 25.7 / never. Lost 35.9. 1,124. | |
 
@@ -167,7 +167,10 @@ Where fewer seeds ran than were planned, the slowest VMs were stopped early. Fau
 | 6df9c19 | 99,600 or more, from 70000001 | `RightBox` 14 (70006602, ...); `SealedMeansStopped` 70095006; `Recovers` 70001099; `DeathKnownIn45` 70013296, 70043170, 70079505 | 292, from 70500001 | `ReboundIn60` 70500062, 70500098, 70500142, 70500199 |
 | 27ad00f | 100,000, from 72000001 | `SentOnce` 72069504; `DeathKnownIn45` 72046838; `ReboundIn60` 72036966, 72072542, 72078309 | | |
 | 5447979 | 98,766, from 74000001 | `LawfulHandover` 74099201; `ReboundIn60` 74084400 | 294, from 73500001 | `ReboundIn60` 73500161, 73500170, 73500175, 73500262; `DeathKnownIn45` 73500029, 73500216 |
-| 6952835 | 100,000, from 75000001 | `SealedMeansStopped` 75096375; `RightBox` 75087765; `DeathKnownIn45` 75057746, 75059785 | 296, from 75500001 | `OneServer` 75500156, 75500230 |
+| 6952835 | 100,000, from 75000001 | `SealedMeansStopped` 75096375; `RightBox` 75087765; `DeathKnownIn45` 75057746, 75059785 | 300, from 75500001 | `OneServer` 75500156, 75500230 |
+| 7789c22 | 100,000, from 76000001 | `ReboundIn60` 76036896 | 289, from 76500001 | `ReboundIn60` 76500077 |
+
+The last campaign broke no safety promise, and missed a deadline twice. The four safety failures before it were answered by one change to the product (d420beb) and two to the checkers (231df8e).
 
 `bin/simulate planted` stopped at 6df9c19 and at 27ad00f, each time on a planted bug that no longer compiled. The test that they fit the source does not compile them.
 At 4b185f3 and 6952835 it caught **33 of 33**.
