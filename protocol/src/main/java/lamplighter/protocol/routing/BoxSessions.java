@@ -38,6 +38,7 @@ final class BoxSessions {
     private final Wardens wardens = new Wardens();
     private Roster roster = Roster.EMPTY;
     private boolean callsAll;
+    private volatile boolean metAll;
 
     BoxSessions(Context context, BiFunction<Member, ProbePacer, BoxSession> sessionFor, Consumer<BoxSession> left) {
         this.sessionFor = sessionFor;
@@ -68,6 +69,11 @@ final class BoxSessions {
         return roster;
     }
 
+    /** Whether this edge is new, and has yet to hear from some box or to fail to. Any thread may ask. */
+    boolean isMeetingBoxes() {
+        return !metAll && !sessions.values().stream().allMatch(BoxSession::hasAnswered);
+    }
+
     boolean isStrained(LocalTick now) {
         return pacer.isStrained(now);
     }
@@ -79,6 +85,7 @@ final class BoxSessions {
             owing += session.silence.owesReply() ? 1 : 0;
         }
         pacer.boxesOwingReplies(owing);
+        metAll = callsAll && !isMeetingBoxes();
     }
 
     void follow(Roster next) {

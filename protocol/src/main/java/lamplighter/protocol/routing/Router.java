@@ -287,7 +287,10 @@ public final class Router implements Routing {
             Member heir = roster().heir(slot);
             BoxSession session = sessions.of(heir);
             boolean yetToAsk = heir != null && (session == null || !session.hasAnswered());
-            return yetToAsk ? new Decision.Hold(Refusal.STARTING) : new Decision.Refuse(Refusal.NO_OWNER);
+            // Until a handover is done, the owner is not the heir, and may be any box.
+            return yetToAsk || sessions.isMeetingBoxes()
+                    ? new Decision.Hold(Refusal.STARTING)
+                    : new Decision.Refuse(Refusal.NO_OWNER);
         }
         boolean leaseRuns = context.now().isBefore(route.session().leaseUntil());
         if (!leaseRuns && !route.equals(routes.get(slot))) {

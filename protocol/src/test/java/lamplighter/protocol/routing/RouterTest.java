@@ -53,6 +53,31 @@ class RouterTest {
         assertThat(called).containsExactlyInAnyOrderElementsOf(router.roster().members());
     }
 
+    @Test
+    void aNewEdgeCallsNoSlotAnOrphanUntilEveryBoxHasAnswered() {
+        var cluster = new TestCluster(1, 16);
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a", "b");
+        List<LinkListener<ToEdge>> boxes = new ArrayList<>();
+        Links links = (_, listener) -> {
+            boxes.add(listener);
+            return new Unanswered();
+        };
+        var router =
+                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        var holdsNothing = new ToEdge.Word(1, 8000, 0, List.of(), List.of(), 0L, 0L);
+        router.start();
+        cluster.world.runUntil(router::isReady);
+        router.route("shop.example");
+        cluster.world.runUntil(() -> boxes.size() == 2);
+
+        boxes.getFirst().received(holdsNothing); // The heir, which was called first.
+        assertThat(router.route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
+
+        boxes.getLast().received(holdsNothing);
+        assertThat(router.route("shop.example")).isEqualTo(new Decision.Refuse(Refusal.NO_OWNER));
+    }
+
     /** The last word ends the lease and drops the slot. Another thread must not see the first without the second. */
     @RepeatedTest(20)
     void aRequestThatMeetsTheLastWordOfADrainedBoxIsHeld() throws InterruptedException {
