@@ -37,7 +37,8 @@ lost power within 12 s. Each row is **one run**, with seed 41, on a machine shar
 
 Only the first step is clearly larger than the noise. The later ones were kept for what `-Xlog:deoptimization=debug` and `AcceptTest` show them to remove.
 
-`-UseTypeSpeculation` was taken out again: it changes `TypeProfileLevel`, so the JVM silently refused the start-up cache. `ReleaseIT` caught that. The last three rows were run with it.
+`-UseTypeSpeculation` also lowers `TypeProfileLevel`, so the JVM silently refused the start-up cache, as `ReleaseIT` showed. Taking the flag out brought back failed type guesses, as `EdgeIT` showed.
+So the launcher now pins the level as well. The last three rows were run without that pin.
 
 Not built: the quick compiler alone, which never speculates but gives slower code; a lower priority for the compiler, which could leave a saturated edge in slow code for
 good; and a rehearsal of failures at start-up, which would have to take every branch.
