@@ -19,7 +19,7 @@ import blobs
 
 CHUNK_BYTES = 64 * 1024
 STATE_TIMEOUT_S = 30
-# Names a recent manifest for the prepare step, which cannot read the state. Nothing else trusts it.
+# A copy of a recent manifest, for the prepare step, which cannot read the state. Nothing else trusts it.
 HINT = "hint"
 TRANSFERS = ThreadPoolExecutor(8)
 
@@ -59,10 +59,25 @@ class Cache:
         """Returns the manifest's chunks in order, by name, and drops every other file."""
         names = self._get(manifest).decode().split()
         chunks = dict(zip(names, TRANSFERS.map(self._get, names), strict=True))
-        for file in self.folder.iterdir():
-            if file.name not in chunks and file.name != manifest:
-                file.unlink()
+        self._keep_only({manifest, *names})
         return chunks
+
+    def warm(self, names: list[str]) -> None:
+        """Fetches those of the chunks that still exist. One that the owner has replaced and deleted is not needed."""
+        list(TRANSFERS.map(self._get_unless_deleted, names))
+        self._keep_only(set(names))
+
+    def _keep_only(self, names: set[str]) -> None:
+        for file in self.folder.iterdir():
+            if file.name not in names:
+                file.unlink()
+
+    def _get_unless_deleted(self, name: str) -> None:
+        try:
+            self._get(name)
+        except urllib.error.HTTPError as error:
+            if error.code != HTTPStatus.NOT_FOUND:
+                raise
 
     def _get(self, name: str) -> bytes:
         file = self.folder / name
@@ -115,5 +130,5 @@ class SavedFile:
     def _tidy(self, replaced: set[str]) -> None:
         """Safe once the commit is confirmed: every later owner starts from it, or from one after it."""
         with contextlib.suppress(OSError):
-            blobs.call("PUT", HINT, self._manifest.encode())
+            blobs.call("PUT", HINT, "\n".join(self._names).encode())
             list(TRANSFERS.map(lambda name: blobs.call("DELETE", name), replaced))
