@@ -14,14 +14,14 @@ import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.roster.Member;
-import lamplighter.protocol.routing.Router;
+import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
 
 /**
- * A running edge: the router on the protocol thread, its links on threads of their own so that traffic delays no box's
+ * A running edge: the control plane on the protocol thread, its links on threads of their own so that traffic delays no box's
  * word, the proxy on the rest, and the admin API.
  */
 final class Edge implements AutoCloseable {
@@ -30,7 +30,7 @@ final class Edge implements AutoCloseable {
     private final Node node;
     private final EventLoopGroup linkLoops = EventLoops.create("link", LINK_THREADS);
     private final EventLoopGroup proxyLoops;
-    private final Router router;
+    private final ControlPlane control;
     private final Relay relay;
     private final CatalogChanges changes;
     private final EdgeApi api;
@@ -49,18 +49,19 @@ final class Edge implements AutoCloseable {
         this.node = node;
         var profile = new EdgeProfile(name, pool, identity.fingerprint());
         Context context = node.context();
-        router = new Router(context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams());
-        context.scheduler().execute(router::preload);
-        var view = new RouterView(router);
+        control = new ControlPlane(
+                context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams());
+        context.scheduler().execute(control::preload);
+        var view = new FleetView(control);
         proxyLoops = EventLoops.create("proxy", options.threads());
-        var proxy = new Proxy(router, options.trusted(), options.heldRequests(), node.metrics());
+        var proxy = new Proxy(control.router(), options.trusted(), options.heldRequests(), node.metrics());
         relay = Relay.toBoxes(proxyLoops, options.limits(), identity, proxy);
-        changes = new CatalogChanges(writer, () -> context.scheduler().execute(router.catalog()::refreshNow));
+        changes = new CatalogChanges(writer, () -> context.scheduler().execute(control.catalog()::refreshNow));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
         var meters = new Meters(node.metrics(), "lamplighter_edge_");
-        meters.gauge("ready", "1 while this edge is fit for traffic.", () -> router.isReady() ? 1 : 0);
-        meters.gauge("unreachable_boxes", "Boxes that this edge's requests cannot reach.", router::unreachableBoxes);
+        meters.gauge("ready", "1 while this edge is fit for traffic.", () -> control.isReady() ? 1 : 0);
+        meters.gauge("unreachable_boxes", "Boxes that this edge's requests cannot reach.", control::unreachableBoxes);
         meters.gauge("connections", "Open client connections.", relay::connections);
         meters.gauge("box_connections", "Connections for requests to boxes, busy or idle.", relay::upstreamConnections);
     }
@@ -68,8 +69,8 @@ final class Edge implements AutoCloseable {
     /** Listens before it publishes its key, so that a second start on a taken port leaves the first undisturbed. */
     InetSocketAddress start(InetSocketAddress address) throws IOException {
         InetSocketAddress bound = relay.listen(address);
-        node.context().scheduler().execute(router::start);
-        changes.startUpkeep(router.catalog());
+        node.context().scheduler().execute(control::start);
+        changes.startUpkeep(control.catalog());
         return bound;
     }
 
@@ -82,7 +83,7 @@ final class Edge implements AutoCloseable {
                 .join();
     }
 
-    private final class Upstreams implements Router.Upstreams {
+    private final class Upstreams implements ControlPlane.Upstreams {
         @Override
         public void recall(Member box) {
             relay.recall(Proxy.upstream(box));

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * link that is up says nothing about, so a {@link TrialDial} settles any doubt about those.
  */
 final class BoxSession {
-    /** What a session needs from its router. */
+    /** What a session needs from the rest of the edge. */
     interface Listener {
         long catalogVersion();
 

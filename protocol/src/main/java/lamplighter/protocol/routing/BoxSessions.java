@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ final class BoxSessions {
     private final RateLimitedQueue<BoxSession> unstarted;
     private final RateLimitedQueue<BoxSession> untold;
     private final ProbePacer pacer = new ProbePacer();
+    private final Set<String> failedDials = ConcurrentHashMap.newKeySet();
     private final Wardens wardens = new Wardens();
     private Roster roster = Roster.EMPTY;
     private boolean callsAll;
@@ -86,6 +88,17 @@ final class BoxSessions {
         }
         pacer.boxesOwingReplies(owing);
         metAll = callsAll && !isMeetingBoxes();
+        if (!failedDials.isEmpty()) {
+            sessions.values().stream()
+                    .filter(session -> failedDials.contains(session.member.incarnation()))
+                    .forEach(BoxSession::doubtDials);
+            failedDials.clear();
+        }
+    }
+
+    /** A connection for requests could not be made. Any thread may call. */
+    void dialFailed(String incarnation) {
+        failedDials.add(incarnation);
     }
 
     void follow(Roster next) {

@@ -39,18 +39,18 @@ class RouterTest {
             called.add(member);
             return new Unanswered();
         };
-        var router =
-                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        var edge = new ControlPlane(
+                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
 
-        router.start();
-        cluster.world.runUntil(router::isReady);
-        assertThat(router.route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
+        edge.start();
+        cluster.world.runUntil(edge::isReady);
+        assertThat(edge.router().route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
         cluster.world.runFor(Duration.ofMillis(200));
         assertThat(called)
-                .containsExactly(router.roster().heir(cluster.rows().getFirst().slot()));
+                .containsExactly(edge.roster().heir(cluster.rows().getFirst().slot()));
 
         cluster.world.runFor(Duration.ofSeconds(1));
-        assertThat(called).containsExactlyInAnyOrderElementsOf(router.roster().members());
+        assertThat(called).containsExactlyInAnyOrderElementsOf(edge.roster().members());
     }
 
     @Test
@@ -63,19 +63,19 @@ class RouterTest {
             boxes.add(listener);
             return new Unanswered();
         };
-        var router =
-                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        var edge = new ControlPlane(
+                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
         var holdsNothing = new ToEdge.Word(1, 8000, 0, List.of(), List.of(), 0L, 0L);
-        router.start();
-        cluster.world.runUntil(router::isReady);
-        router.route("shop.example");
+        edge.start();
+        cluster.world.runUntil(edge::isReady);
+        edge.router().route("shop.example");
         cluster.world.runUntil(() -> boxes.size() == 2);
 
         boxes.getFirst().received(holdsNothing); // The heir, which was called first.
-        assertThat(router.route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
+        assertThat(edge.router().route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
 
         boxes.getLast().received(holdsNothing);
-        assertThat(router.route("shop.example")).isEqualTo(new Decision.Refuse(Refusal.NO_OWNER));
+        assertThat(edge.router().route("shop.example")).isEqualTo(new Decision.Refuse(Refusal.NO_OWNER));
     }
 
     /** The last word ends the lease and drops the slot. Another thread must not see the first without the second. */
@@ -89,18 +89,18 @@ class RouterTest {
             boxes.add(listener);
             return new Unanswered();
         };
-        var router =
-                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
-        router.start();
-        cluster.world.runUntil(() -> router.isReady() && !boxes.isEmpty());
+        var edge = new ControlPlane(
+                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        edge.start();
+        cluster.world.runUntil(() -> edge.isReady() && !boxes.isEmpty());
         var held = new ToEdge.Held(cluster.rows().getFirst().slot(), 1, 0, false);
         boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, 0L));
-        assertThat(router.peek("shop.example")).isInstanceOf(Decision.Forward.class);
+        assertThat(edge.router().peek("shop.example")).isInstanceOf(Decision.Forward.class);
         var asking = new CountDownLatch(1);
         var outcome = new AtomicReference<Decision>();
         Thread request = Thread.ofPlatform().start(() -> {
             do {
-                outcome.set(router.peek("shop.example"));
+                outcome.set(edge.router().peek("shop.example"));
                 asking.countDown();
             } while (outcome.get() instanceof Decision.Forward);
         });
@@ -120,18 +120,18 @@ class RouterTest {
         Links none = (_, _) -> {
             throw new AssertionError("the roster has no box");
         };
-        var router =
-                new Router(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), none, new NoProxy());
+        var edge = new ControlPlane(
+                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), none, new NoProxy());
 
-        router.preload();
+        edge.preload();
         cluster.world.runFor(Duration.ofSeconds(10));
-        assertThat(router.catalog().lookup("shop.example")).isNotNull();
-        assertThat(router.roster().epoch()).isPositive();
+        assertThat(edge.catalog().lookup("shop.example")).isNotNull();
+        assertThat(edge.roster().epoch()).isPositive();
         assertThat(cluster.world.keys(EdgeDirectory.KEY)).isEmpty();
-        assertThat(router.route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
+        assertThat(edge.router().route("shop.example")).isEqualTo(new Decision.Hold(Refusal.STARTING));
 
-        router.start();
+        edge.start();
         cluster.world.runFor(Duration.ofSeconds(10));
-        assertThat(router.isReady()).isTrue();
+        assertThat(edge.isReady()).isTrue();
     }
 }

@@ -13,19 +13,19 @@ import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
-import lamplighter.protocol.routing.Router;
 import lamplighter.protocol.routing.Routing;
 import lamplighter.simulator.kernel.VirtualProcess;
 
-/** An edge: the shipped {@link Router}, and a model of the proxy around it. */
+/** An edge: the shipped {@link ControlPlane}, and a model of the proxy around it. */
 public final class EdgeMachine extends Machine {
     private final Set<SimulatedRequest> requests = new LinkedHashSet<>();
     private final Map<String, Set<SimulatedRequest>> forwarded = new HashMap<>();
     private final List<Runnable> sockets = new ArrayList<>();
     private VirtualProcess process;
-    private Router router;
+    private ControlPlane control;
     private final HeldRequests held = new HeldRequests(20_000, Duration.ofSeconds(25));
     private int runs;
     private int linksOpened;
@@ -33,7 +33,7 @@ public final class EdgeMachine extends Machine {
     EdgeMachine(SimulatedFleet fleet, String name, String pool) {
         super(fleet, name, pool);
         this.process = spawn(name);
-        this.router = newRouter();
+        this.control = newControlPlane();
     }
 
     @Override
@@ -60,7 +60,7 @@ public final class EdgeMachine extends Machine {
 
     /** What a load balancer would learn from its {@code /readyz}. */
     public boolean isReady() {
-        return process.isAlive() && router.isReady();
+        return process.isAlive() && control.isReady();
     }
 
     /** How many links it has tried to open, each of which costs a TLS handshake. */
@@ -69,7 +69,7 @@ public final class EdgeMachine extends Machine {
     }
 
     Routing routing() {
-        return router;
+        return control.router();
     }
 
     HeldRequests held() {
@@ -93,7 +93,7 @@ public final class EdgeMachine extends Machine {
     void launch() {
         resetSockets();
         process = spawn(name());
-        router = newRouter();
+        control = newControlPlane();
     }
 
     private void resetSockets() {
@@ -102,7 +102,7 @@ public final class EdgeMachine extends Machine {
         List.copyOf(requests).forEach(request -> request.end(new Answer.Failed("the edge went down")));
     }
 
-    private Router newRouter() {
+    private ControlPlane newControlPlane() {
         var profile = new EdgeProfile(name(), pool(), name() + "#" + ++runs);
         Links links = (member, listener) -> {
             linksOpened++;
@@ -114,13 +114,13 @@ public final class EdgeMachine extends Machine {
                     .edgeSide();
         };
         Context context = contextOf(process);
-        var started = new Router(context, profile, links, new Upstreams());
+        var started = new ControlPlane(context, profile, links, new Upstreams());
         process.execute(started::start);
         process.execute(new CatalogMaintenance(context, started.catalog(), new HostChanges(context))::start);
         return started;
     }
 
-    private final class Upstreams implements Router.Upstreams {
+    private final class Upstreams implements ControlPlane.Upstreams {
         @Override
         public void recall(Member box) {
             later(box, SimulatedRequest::recall);

@@ -14,9 +14,9 @@ import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.NoProxy;
-import lamplighter.protocol.routing.Router;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -71,7 +71,7 @@ class FleetReportsTest {
             };
         };
         var edge = world.machine("edge");
-        new Router(edge.context(), new EdgeProfile("edge-1", "p", "key"), refused, new NoProxy()).start();
+        new ControlPlane(edge.context(), new EdgeProfile("edge-1", "p", "key"), refused, new NoProxy()).start();
         world.runFor(Duration.ofSeconds(20));
 
         assertThat(cluster.status().darkHostnames()).isEqualTo(10);
