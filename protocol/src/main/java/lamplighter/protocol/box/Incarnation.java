@@ -278,9 +278,12 @@ final class Incarnation {
             return lease.runsOnBeats();
         }
 
+        /** A lease that has lapsed on late vouches is also off its beats, but only for one read of the roster. */
         @Override
         public boolean isRidingOut() {
-            return lease.isRunning() && !lease.runsOnBeats();
+            return lease.isRunning()
+                    && !lease.runsOnBeats()
+                    && beatWriter.allowsUntil().isBefore(context.now());
         }
 
         @Override

@@ -32,7 +32,7 @@ interface OwnershipContext {
 
     boolean leaseRunning();
 
-    /** Whether the box serves on its witnesses alone, with no bucket to save commits in. */
+    /** Whether the box serves on its witnesses alone, its last beat having run out: it has no bucket to save commits in. */
     boolean isRidingOut();
 
     /** Whether this box is the slot's heir or may stand in for it, and is taking slots. */

@@ -70,6 +70,20 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void aCommitJustAfterAStallWaitsForTheRosterRead() {
+        BoxMachine box = openRiding();
+        long resumed = count(Event.RESUMED);
+
+        box.uplink().delayReplies("get roster", seconds(1), seconds(2));
+        box.pause(seconds(0.77)); // Its lease lapses, and no witness withdraws.
+        runUntil(() -> count(Event.RESUMED) > resumed);
+        runFor(0.1);
+
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+        assertThat(owner()).isEqualTo(box);
+    }
+
+    @Test
     void aBoxThatStallsInTheOutageRidesOnAfterwards() {
         BoxMachine box = openRiding();
         cutTheBucket(seconds(200));
