@@ -14,6 +14,7 @@ from audit.recording import run
 from audit.recording.node import StuckError
 from audit.recording.options import Options
 from audit.recording.phases import NAMES
+from drill.client import FleetError
 
 
 def _setting(text: str) -> tuple[str, str]:
@@ -62,7 +63,7 @@ def _main() -> int:
         print(f"audit: seed {flags['seed']}, record in {directory}", file=sys.stderr)
         try:
             asyncio.run(run.record(Options(out=directory, **flags)))
-        except (StuckError, KeyboardInterrupt, asyncio.CancelledError) as error:
+        except (StuckError, FleetError, KeyboardInterrupt, asyncio.CancelledError) as error:
             print(f"audit: the run did not finish: {str(error) or 'interrupted'}", file=sys.stderr)
             return 1
     elif not (directory / record.JOURNAL).exists():

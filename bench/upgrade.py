@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Upgrades a fleet on loopback from an older release to this checkout, under load, and checks every answer.
 
 It exits 1 if a request fails, a count or a generation is wrong, an old node is stranded, or the old release is not shut
@@ -11,18 +10,18 @@ import http.client
 import json
 import os
 import random
-import signal
-import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
 from pathlib import Path
 
-NEW = Path(__file__).resolve().parent.parent
+from drill import client
+from drill.client import Address, FleetError, Node
+
+NEW = client.LAUNCHER.parents[1]
 TOKEN = "upgrade-check-token"
 CLIENTS = 8
 
@@ -40,9 +39,9 @@ def wait_until(what: str, condition: Callable[[], bool], seconds: float = 120) -
         time.sleep(0.2)
 
 
-def ask(port: int, method: str, path: str) -> int:
+def ask(address: Address, method: str, path: str) -> int:
     """The status of one request to an admin port, or 0 without an answer."""
-    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=40)) as connection:
+    with contextlib.closing(http.client.HTTPConnection(*address, timeout=40)) as connection:
         try:
             connection.request(method, path, headers={"Authorization": f"Bearer {TOKEN}"})
             return connection.getresponse().status
@@ -50,48 +49,18 @@ def ask(port: int, method: str, path: str) -> int:
             return 0
 
 
-def free_ports() -> Iterator[int]:
-    """Ports below the range that outgoing connections use, so that a restarted node finds its own still free."""
-    for port in range(random.randrange(10_000, 30_000), 32_000):
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        yield port
-
-
-@dataclass
-class Node:
-    """A box, an edge or the store."""
-
-    role: str
-    name: str
-    port: int
-    admin: int
-    process: subprocess.Popen[bytes] | None = None
-
-
 class Fleet:
     """Starts and stops the processes of either release."""
 
     def __init__(self, out: Path, boxes: int) -> None:
         """Plans a store, two edges and that many boxes."""
-        ports = free_ports()
         self.out = out
-        self.store = Node("store", "store", next(ports), 0)
-        self.boxes = [Node("box", f"box-{n}", next(ports), next(ports)) for n in range(boxes)]
-        self.edges = [Node("edge", f"edge-{n}", next(ports), next(ports)) for n in range(2)]
-        self.env = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")} | {
-            "AWS_ACCESS_KEY_ID": "upgrade",
-            "AWS_SECRET_ACCESS_KEY": "upgrade-secret",
-            "AWS_REGION": "us-east-1",
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "LAMPLIGHTER_AOT": "off",
-            "LAMPLIGHTER_BUCKET": "s3://fleet",
-            "LAMPLIGHTER_ENDPOINT": f"http://127.0.0.1:{self.store.port}",
-            "LAMPLIGHTER_ADMIN_TOKEN": TOKEN,
-        }
+        variables = {"LAMPLIGHTER_AOT": "off", "LAMPLIGHTER_ADMIN_TOKEN": TOKEN}
+        self.processes = fleet = client.Fleet(out, "upgrade-secret", environment=os.environ | variables)
+        self.store = Node(fleet, "store", "store")
+        self.boxes = [Node(fleet, "box", f"box-{n}", ["--demo-app"], pool=f"pool-{n}") for n in range(boxes)]
+        self.edges = [Node(fleet, "edge", f"edge-{n}", pool=f"pool-{n}") for n in range(2)]
+        self.env = fleet.environment()
 
     def run(self, release: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
         """Runs one of the operator's commands."""
@@ -107,34 +76,14 @@ class Fleet:
 
     def start(self, node: Node, release: Path) -> None:
         """Starts the node, and returns once it is ready."""
-        command = [str(release / "bin/lamplighter"), node.role, f"--listen=127.0.0.1:{node.port}"]
-        if node.role != "edge":
-            command.append(f"--data={self.out / node.name}")
-        if node.role != "store":
-            command += [f"--name={node.name}", f"--pool=pool-{node.name[-1]}", f"--admin=127.0.0.1:{node.admin}"]
-        if node.role == "box":
-            command.append("--demo-app")
-        with (self.out / f"{node.name}.log").open("ab") as log:
-            log.write(f"--- starting {release}\n".encode())
-            log.flush()
-            node.process = subprocess.Popen(command, env=self.env, stdout=log, stderr=log, start_new_session=True)
-        if node.role == "store":
-            wait_until("the store answers", lambda: ask(node.port, "GET", "/") != 0)
-        else:
-            wait_until(f"{node.name} is ready", lambda: ask(node.admin, "GET", "/readyz") == 200)
+        node.launch(release / "bin/lamplighter")
+        node.answering("/readyz").result(120)
 
     def stop(self, node: Node) -> None:
         """Sends SIGTERM, and expects a clean exit."""
-        assert node.process is not None
-        node.process.terminate()
-        if node.process.wait(150) != 0:
-            raise BrokenError(f"{node.name} exited with {node.process.returncode} after SIGTERM")
-
-    def kill(self, node: Node) -> None:
-        """Ends the node with no goodbye."""
-        if node.process is not None and node.process.poll() is None:
-            os.killpg(node.process.pid, signal.SIGKILL)
-            node.process.wait()
+        node.terminate()
+        if code := node.exiting().result(150):
+            raise BrokenError(f"{node.name} exited with {code} after SIGTERM")
 
     def settle(self, release: Path, boxes: int) -> None:
         """Waits until that many boxes are members, and every hostname has a live owner."""
@@ -154,7 +103,7 @@ class Load:
         self.sent = 0
         self.slowest = 0.0
         self.failures: list[str] = []
-        self._ports = [edge.port for edge in edges]
+        self._edges = [edge.listen for edge in edges]
         self._seen = dict.fromkeys(hostnames, (0, 0))
         self._turns = [threading.Lock() for _ in range(CLIENTS)]
         for number, turn in enumerate(self._turns):
@@ -172,34 +121,34 @@ class Load:
     def without(self, edge: Node) -> Iterator[None]:
         """Takes the edge out of the load balancer."""
         with self.paused():
-            self._ports.remove(edge.port)
+            self._edges.remove(edge.listen)
         yield
-        self._ports.append(edge.port)
+        self._edges.append(edge.listen)
 
     def read_all(self) -> None:
         """Asks for every hostname through every edge. Only while paused."""
         for hostname in self._seen:
-            for port in self._ports:
-                self._request(hostname, "GET", port)
+            for edge in self._edges:
+                self._request(hostname, "GET", edge)
 
     def _client(self, hostnames: list[str], turn: threading.Lock) -> None:
         weights = [1 / rank for rank in range(1, len(hostnames) + 1)]
         while True:
             with turn:
                 method = "POST" if random.random() < 0.2 else "GET"
-                self._request(random.choices(hostnames, weights)[0], method, random.choice(self._ports))
+                self._request(random.choices(hostnames, weights)[0], method, random.choice(self._edges))
             time.sleep(0.01)
 
-    def _request(self, hostname: str, method: str, port: int) -> None:
+    def _request(self, hostname: str, method: str, edge: Address) -> None:
         began = time.monotonic()
-        problem = self._problem(hostname, method, port)
+        problem = self._problem(hostname, method, edge)
         self.sent += 1
         self.slowest = max(self.slowest, time.monotonic() - began)
         if problem:
-            self.failures.append(f"{time.strftime('%T')} {method} {hostname} on port {port}: {problem}")
+            self.failures.append(f"{time.strftime('%T')} {method} {hostname} at {edge}: {problem}")
 
-    def _problem(self, hostname: str, method: str, port: int) -> str | None:
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=70)) as connection:
+    def _problem(self, hostname: str, method: str, edge: Address) -> str | None:
+        with contextlib.closing(http.client.HTTPConnection(*edge, timeout=70)) as connection:
             try:
                 connection.request(method, "/", headers={"Host": hostname})
                 reply = connection.getresponse()
@@ -252,7 +201,8 @@ class Upgrade:
         for box, release in [(fleet.boxes[-1], self.old), (fleet.boxes[0], NEW)]:
             self.say(f"killing {box.name}")
             with self.load.paused():
-                fleet.kill(box)
+                box.kill("all")
+                box.exiting().result()
                 fleet.settle(NEW, len(fleet.boxes) - 1)
                 time.sleep(1)  # The edges hear of the last claims.
                 self.load.read_all()
@@ -302,14 +252,14 @@ def upgrade(fleet: Fleet, options: argparse.Namespace) -> Load:
         for node in [*fleet.boxes[half:], *fleet.edges[early:]]:
             steps.restart(node, NEW)
         steps.afterwards()
-    except BrokenError as error:
+    except (BrokenError, FleetError) as error:
         steps.load.failures.insert(0, str(error))
     return steps.load
 
 
 def main() -> int:
     """Returns the exit code."""
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(prog="python3 -m bench.upgrade", description=__doc__)
     parser.add_argument("old", type=Path, help="the folder of the older release, which holds bin/lamplighter")
     parser.add_argument("--edges", choices=["first", "between", "last"], default="between", help="when edges upgrade")
     parser.add_argument("--witness", action="store_true", help="run with witness=on")
@@ -318,13 +268,11 @@ def main() -> int:
     options = parser.parse_args()
     fleet = Fleet(Path(tempfile.mkdtemp(prefix="lamplighter-upgrade-")), options.boxes)
     print(f"Logs are in {fleet.out}.", flush=True)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     try:
         load = upgrade(fleet, options)
         failures = list(load.failures)
     finally:
-        for node in [*fleet.edges, *fleet.boxes, fleet.store]:
-            fleet.kill(node)
+        fleet.processes.close()
     print(
         *failures[:20],
         f"{load.sent} requests, {len(failures)} failed; the slowest took {load.slowest:.1f} s.",

@@ -46,7 +46,7 @@ alternately, on a shared machine with a load average of about 30 on 32 cores. Th
 
 ## Checking it
 
-`bench/upgrade.py` starts 0.3.0 with four boxes and two edges on loopback, and restarts them one by one under about 400 requests a
+`bench.upgrade` starts 0.3.0 with four boxes and two edges on loopback, and restarts them one by one under about 400 requests a
 second, a fifth of them commits. Each client knows the count that its hostnames must answer. Halfway it kills one box of each release.
 Runs with the edges first, between and last, with six boxes, and with witnesses had 26,000 to 32,000 requests each, and none failed.
 With SIGKILL in place of SIGTERM the script reports failed requests, so it can see them.

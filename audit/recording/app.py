@@ -17,7 +17,7 @@ TICK_S = 0.1
 ORPHAN_S = 30
 LOG = os.open(os.environ["AUDIT_LOG"], os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
 # The audit removes this when it ends. Nothing else would end a driver's app that its box failed to kill.
-DISKS = os.path.join(os.path.dirname(os.environ["AUDIT_LOG"]), "disks")
+DISKS = os.path.join(os.path.dirname(os.environ["AUDIT_LOG"]), "work")
 HUNG = threading.Event()
 RUN = os.urandom(6).hex()
 SELF = {
@@ -121,7 +121,7 @@ def _answer(connection: socket.socket, counter: _Counter) -> None:
 
 
 def _main() -> None:
-    if os.path.exists(os.path.join(DISKS, str(SELF["box"]), f"{SELF['app']}.broken")):
+    if os.path.exists(os.path.join(DISKS, f"{SELF['box']}-{SELF['app']}.broken")):
         raise SystemExit("the audit has broken this app on this box")
     _log("start", leaks=[name for name in os.environ if name.startswith("AWS_")])
     if "DRIVER_PROGRAM" not in os.environ:  # The example driver's container is only a process group.

@@ -5,18 +5,9 @@ import http.client
 import io
 import json
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
-
-class Address(NamedTuple):
-    """Where something listens."""
-
-    host: str
-    port: int
-
-    def __str__(self) -> str:
-        """Spells it as the flags take it."""
-        return f"{self.host}:{self.port}"
+from drill.client import Address
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 
-from audit.recording.fleet import Edge
+from audit.recording.node import Node
 from audit.recording.operators import Console, Cue
 
 
@@ -29,7 +29,7 @@ class Crosser:
         """Adds the wildcard."""
         await self._add(self._wildcard, self._wild_apps[0], [], None)
 
-    async def work(self, until: float, edges: list[Edge], *, interrupted: bool = False) -> None:
+    async def work(self, until: float, edges: list[Node], *, interrupted: bool = False) -> None:
         """Moves the name at once, and then the name or its wildcard at random."""
         await self.cross(edges, interrupted=interrupted)
         while time.time() < until:
@@ -39,7 +39,7 @@ class Crosser:
             else:
                 await self.cross(edges, interrupted=interrupted)
 
-    async def cross(self, edges: list[Edge], *, interrupted: bool = False) -> None:
+    async def cross(self, edges: list[Node], *, interrupted: bool = False) -> None:
         """Adds or removes the name, by command or through one of `edges`. If `interrupted`, some commands die."""
         cue = self._taken if interrupted and self._random.random() < 0.3 else None
         app = self._added.pop(self.name, None)
@@ -59,18 +59,18 @@ class Crosser:
             other = self._random.choice([other for other in self._wild_apps if other != app])
             await self._add(self._wildcard, other, [], None, "--replace")
 
-    async def _add(self, hostname: str, app: str, edges: list[Edge], cue: Cue | None, *flags: str) -> None:
+    async def _add(self, hostname: str, app: str, edges: list[Node], cue: Cue | None, *flags: str) -> None:
         await self._change(["hosts", "add", hostname, "--app", app, *flags], edges, cue)
         self._added[hostname] = app
         if app not in self._shown:  # This puts its slot into the record.
             await self._console.insist("apps", "show", app, "--json")
             self._shown.add(app)
 
-    async def _change(self, args: list[str], edges: list[Edge], cue: Cue | None) -> None:
+    async def _change(self, args: list[str], edges: list[Node], cue: Cue | None) -> None:
         if cue:
             await self._console.run(*args, cue=cue)
             await asyncio.sleep(self._random.uniform(0, 8))  # An edge steps in after about 6 s.
         if edges and self._random.random() < 0.5:
-            await self._console.insist_through(self._random.choice(edges).node, *args)
+            await self._console.insist_through(self._random.choice(edges), *args)
         else:
             await self._console.insist(*args)

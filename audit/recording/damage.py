@@ -4,25 +4,26 @@ import hashlib
 import hmac
 import time
 
-from audit.recording.client import Address, exchange
-from audit.recording.node import BUCKET, KEY, REGION, SECRET, StuckError
+from audit.recording.client import exchange
+from audit.recording.node import StuckError
+from drill.client import Address
 
 ATTEMPTS = 5
 
 
-async def delete(store: Address, key: str) -> None:
+async def delete(store: Address, environment: dict[str, str], key: str) -> None:
     """Sends S3's DeleteObject, with a version 4 signature."""
-    path = f"/{BUCKET}/{key}"
+    path = f"/{environment['LAMPLIGHTER_BUCKET'].removeprefix('s3://')}/{key}"
     now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     headers = {"host": str(store), "x-amz-content-sha256": _sha256(""), "x-amz-date": now}
     names = ";".join(headers)
     lines = "".join(f"{name}:{value}\n" for name, value in headers.items())
-    scope = [now[:8], REGION, "s3", "aws4_request"]
+    scope = [now[:8], environment["AWS_REGION"], "s3", "aws4_request"]
     request = "\n".join(["DELETE", path, "", lines, names, _sha256("")])
-    signature = f"AWS4{SECRET}".encode()
+    signature = f"AWS4{environment['AWS_SECRET_ACCESS_KEY']}".encode()
     for part in [*scope, "\n".join(["AWS4-HMAC-SHA256", now, "/".join(scope), _sha256(request)])]:
         signature = hmac.digest(signature, part.encode(), "sha256")
-    credential = "/".join([KEY, *scope])
+    credential = "/".join([environment["AWS_ACCESS_KEY_ID"], *scope])
     headers["Authorization"] = (
         f"AWS4-HMAC-SHA256 Credential={credential}, SignedHeaders={names}, Signature={signature.hex()}"
     )

@@ -1,19 +1,18 @@
 """What can be done to one node. Each fault lasts about `seconds`, and ends with the node running."""
 
 import asyncio
-import json
-import signal
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
+from pathlib import Path
 
 from audit.entries import Environment, Fault
 from audit.record import Journal
-from audit.recording import processes
-from audit.recording.client import exchange
-from audit.recording.fleet import Box, Edge
-from audit.recording.node import SECRET, Node, StuckError
+from audit.recording.fleet import EDGES, SECRET
+from audit.recording.node import Node
 from audit.recording.operators import Console
+
+NodeFault = Callable[[Node, float], Awaitable[None]]
 
 
 class Faults:
@@ -23,9 +22,9 @@ class Faults:
         """Lists the faults by the role that they apply to."""
         self._console = console
         self._journal = journal
-        self.of_nodes: list[Callable[[Node, float], Awaitable[None]]] = [self.kill, self.pause, self.terminate]
-        self.of_wires: list[Callable[[Box | Edge, float], Awaitable[None]]] = [self.cut_bucket, self.lose_replies]
-        self.of_boxes: list[Callable[[Box, float], Awaitable[None]]] = [
+        self.of_nodes: list[NodeFault] = [self.kill, self.pause, self.terminate]
+        self.of_wires: list[NodeFault] = [self.cut_bucket, self.lose_replies]
+        self.of_boxes: list[NodeFault] = [
             self.power_off,
             self.kill_and_wipe,
             self.pause_agent,
@@ -51,108 +50,109 @@ class Faults:
 
     async def kill(self, node: Node, seconds: float) -> None:
         """SIGKILL to the process alone."""
-        await self._restart("kill", node, signal.SIGKILL, seconds)
+        await self._restart("kill", node, seconds)
 
-    async def kill_and_wipe(self, box: Box, seconds: float) -> None:
+    async def kill_and_wipe(self, box: Node, seconds: float) -> None:
         """SIGKILL, and a start on an empty disk."""
-        await self._restart("kill-and-wipe", box.node, signal.SIGKILL, seconds / 4, wiped=True)
+        await self._restart("kill-and-wipe", box, seconds / 4, wiped=True)
 
     async def terminate(self, node: Node, seconds: float) -> None:
         """SIGTERM."""
-        await self._restart("terminate", node, signal.SIGTERM, seconds / 4)
+        await self._restart("terminate", node, seconds / 4)
 
     async def stop(self, node: Node) -> None:
         """SIGTERM, for good."""
         with self.noted("terminate", node):
-            await node.signal(signal.SIGTERM)
+            node.machine.terminate()
+            await node.exited()
 
-    async def power_off(self, box: Box, seconds: float) -> None:
+    async def power_off(self, box: Node, seconds: float) -> None:
         """The whole machine goes silent, with no reset and no guard."""
-        with self.noted("power-off", box.node):
-            with box.bucket.cut(), box.edges.cut():
-                await box.node.kill_machine()
+        with self.noted("power-off", box):
+            with box.machine.cut_from_bucket(), box.machine.cut_from_edges():
+                await box.kill_machine()
                 await asyncio.sleep(seconds)
-            await box.node.start(wiped=True)
+            await box.start(wiped=True)
 
     async def pause(self, node: Node, seconds: float) -> None:
         """The whole machine is frozen."""
         if node.running:
-            await self._during("pause", node, seconds, processes.paused_tree(node.pid))
+            await self._during("pause", node, seconds, node.machine.frozen("all"))
 
-    async def pause_agent(self, box: Box, seconds: float) -> None:
+    async def pause_agent(self, box: Node, seconds: float) -> None:
         """The agent is frozen, and its guard and apps run on."""
-        if box.node.running:
-            await self._during("pause-agent", box.node, seconds, processes.paused([box.node.pid]))
+        if box.running:
+            await self._during("pause-agent", box, seconds, box.machine.frozen("agent"))
 
-    async def pause_guard(self, box: Box, seconds: float) -> None:
+    async def pause_guard(self, box: Node, seconds: float) -> None:
         """The guard is frozen, which the agent may answer by exiting."""
-        with self.noted("pause-guard", box.node):
-            with processes.paused(_guards(box)):
+        with self.noted("pause-guard", box):
+            with box.machine.frozen("guard"):
                 await asyncio.sleep(seconds)
             await asyncio.sleep(3)
-            await box.node.start()
+            await box.start()
 
-    async def kill_guard(self, box: Box, seconds: float) -> None:
+    async def kill_guard(self, box: Node, seconds: float) -> None:
         """SIGKILL to the guard, which the agent must answer by exiting."""
-        with self.noted("kill-guard", box.node):
-            processes.send(_guards(box), signal.SIGKILL)
-            await box.node.exited(30)
+        with self.noted("kill-guard", box):
+            box.machine.kill("guard")
+            await box.exited(30)
             await asyncio.sleep(seconds / 4)
-            await box.node.start()
+            await box.start()
 
-    async def kill_both(self, box: Box, seconds: float, *, restart: bool = True) -> None:
+    async def kill_both(self, box: Node, seconds: float, *, restart: bool = True) -> None:
         """SIGKILL to agent and guard at once, and to none of their apps."""
-        both = _agent_and_guard(box)
-        with self.noted("kill-both", box.node):
-            processes.send(both, signal.SIGSTOP)
-            processes.send(both, signal.SIGKILL)
-            await box.node.exited(30)
+        with self.noted("kill-both", box):
+            box.machine.kill("agent_and_guard")
+            await box.exited(30)
             await asyncio.sleep(seconds)
             if restart:
-                await box.node.start()
+                await box.start()
 
-    def note_environments(self, box: Box) -> None:
+    def note_environments(self, box: Node) -> None:
         """Looks at agent and guard as an app of the same user could."""
-        for pid in _agent_and_guard(box):
-            self._journal.add(Environment(box.node.name, pid, processes.shows(pid, "environ", SECRET)))
+        for pid in box.machine.pids("agent_and_guard"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                leaks = SECRET.encode() in Path("/proc", str(pid), "environ").read_bytes()
+                self._journal.add(Environment(box.name, pid, leaks))
 
-    async def cut_bucket(self, machine: Box | Edge, seconds: float) -> None:
+    async def cut_bucket(self, node: Node, seconds: float) -> None:
         """The node's requests to the bucket arrive only afterwards."""
-        await self._during("cut-bucket", machine.node, seconds, machine.bucket.cut())
+        await self._during("cut-bucket", node, seconds, node.machine.cut_from_bucket())
 
-    async def lose_replies(self, machine: Box | Edge, seconds: float) -> None:
+    async def lose_replies(self, node: Node, seconds: float) -> None:
         """The node's writes land, but it does not hear of it."""
-        await self._during("lose-replies", machine.node, seconds, machine.bucket.cut(only_replies=True))
+        await self._during("lose-replies", node, seconds, node.machine.cut_from_bucket(only_replies=True))
 
-    async def cut_edges(self, box: Box, seconds: float) -> None:
+    async def cut_edges(self, box: Node, seconds: float) -> None:
         """The box and the edges cannot reach each other."""
-        await self._during("cut-edges", box.node, seconds, box.edges.cut())
+        await self._during("cut-edges", box, seconds, box.machine.cut_from_edges())
 
-    async def cut_one_edge(self, box: Box, seconds: float) -> None:
+    async def cut_one_edge(self, box: Node, seconds: float) -> None:
         """The box and the first edge cannot reach each other."""
-        await self._during("cut-edges", box.node, seconds, box.edges.cut([next(iter(box.edges))]))
+        await self._during("cut-edges", box, seconds, box.machine.cut_from_edges(EDGES[:1]))
 
-    async def isolate(self, box: Box, seconds: float) -> None:
+    async def isolate(self, box: Node, seconds: float) -> None:
         """The box reaches nobody."""
-        with box.edges.cut():
-            await self._during("isolate", box.node, seconds, box.bucket.cut())
+        with box.machine.cut_from_edges():
+            await self._during("isolate", box, seconds, box.machine.cut_from_bucket())
 
-    async def drain(self, box: Box, seconds: float) -> None:
+    async def drain(self, box: Node, seconds: float) -> None:
         """An operator drains the box, and it is restarted while drained."""
-        with self.noted("drain", box.node):
-            await self._console.run("drain", box.node.name, "--timeout=60s")
-            await self.terminate(box.node, 0)
+        with self.noted("drain", box):
+            await self._console.run("drain", box.name, "--timeout=60s")
+            await self.terminate(box, 0)
             await asyncio.sleep(seconds / 2)
-            await self._console.insist("undrain", box.node.name)
+            await self._console.insist("undrain", box.name)
 
-    async def evict(self, box: Box, seconds: float) -> None:
+    async def evict(self, box: Node, seconds: float) -> None:
         """An operator evicts the box."""
-        with self.noted("evict", box.node):
-            await self._console.run("evict", box.node.name, "--timeout=60s")
+        with self.noted("evict", box):
+            await self._console.run("evict", box.name, "--timeout=60s")
             await asyncio.sleep(seconds / 2)
-            await self._console.insist("undrain", box.node.name)
+            await self._console.insist("undrain", box.name)
 
-    async def evict_the_dead(self, box: Box, seconds: float) -> None:
+    async def evict_the_dead(self, box: Node, seconds: float) -> None:
         """An operator evicts a box that has lost power, which must put off no deadline."""
 
         async def evict() -> None:
@@ -163,38 +163,20 @@ class Faults:
 
     async def brown_out(self, store: Node, seconds: float) -> None:
         """The store is slow, throttles hard, and fails one request in five, half of which take effect."""
-        names = ("max_rps", "latency_p50_ms", "latency_p99_ms", "error_share", "lost_reply_share")
-        with self.noted("brown-out", store):
-            usual = await _store_faults(store, "GET", {})
-            await _store_faults(store, "PUT", dict(zip(names, (60, 400, 2000, 0.1, 0.1), strict=True)))
-            await asyncio.sleep(seconds)
-            await _store_faults(store, "PUT", {name: usual[name] for name in names})
+        faults = {"max_rps": 60, "latency_p50_ms": 400, "latency_p99_ms": 2000}
+        impaired = store.machine.impaired(**faults, error_share=0.1, lost_reply_share=0.1)
+        await self._during("brown-out", store, seconds, impaired)
 
     async def _during(self, kind: str, node: Node, seconds: float, state: AbstractContextManager[None]) -> None:
         with self.noted(kind, node), state:
             await asyncio.sleep(seconds)
 
-    async def _restart(
-        self, kind: str, node: Node, number: signal.Signals, seconds: float, *, wiped: bool = False
-    ) -> None:
+    async def _restart(self, kind: str, node: Node, seconds: float, *, wiped: bool = False) -> None:
         with self.noted(kind, node):
-            await node.signal(number)
+            if kind == "terminate":
+                node.machine.terminate()
+            else:
+                node.machine.kill("agent")
+            await node.exited()
             await asyncio.sleep(seconds)
             await node.start(wiped=wiped)
-
-
-def _guards(box: Box) -> list[int]:
-    return list(processes.children([box.node.pid])) if box.node.running else []
-
-
-def _agent_and_guard(box: Box) -> list[int]:
-    guards = [pid for pid in _guards(box) if processes.shows(pid, "cmdline", "\0guard\0")]
-    return [box.node.pid, *guards] if box.node.running else []
-
-
-async def _store_faults(store: Node, method: str, fields: dict[str, float]) -> dict[str, float]:
-    headers = {"Authorization": f"Bearer {SECRET}"}
-    reply = await exchange(store.admin, method, "/_control/faults", 30, headers, json.dumps(fields) if fields else "")
-    if reply.status // 100 != 2:
-        raise StuckError(f"cannot set the store's faults: {reply}")
-    return reply.fields()

@@ -6,8 +6,9 @@ from contextlib import ExitStack
 
 from audit.recording.client import exchange
 from audit.recording.faults import Faults
-from audit.recording.fleet import HANG_TIMEOUT_S, Box, Fleet
+from audit.recording.fleet import HANG_TIMEOUT_S, Fleet
 from audit.recording.load import Load
+from audit.recording.node import Node
 from audit.recording.operators import Console
 from audit.recording.options import Options
 
@@ -41,7 +42,7 @@ class Incidents:
         hostname, app = next(iter(held.items()))
         other = self._random.choice([other for other in self._fleet.boxes if other is not box])
         async with self._load.aimed_at([hostname], REQUESTS_PER_S):
-            for args in (["restart", app], ["move", app, "--to", other.node.name], ["restart", app], ["move", app]):
+            for args in (["restart", app], ["move", app, "--to", other.name], ["restart", app], ["move", app]):
                 await asyncio.sleep(1.5)
                 await self._console.run("apps", *args)
             await asyncio.sleep(1)
@@ -52,7 +53,7 @@ class Incidents:
             return
         box, held = await self._victim()
         (hanging, hung), *_, (failing, broken) = held.items()
-        marker = box.node.disk / f"{broken}.broken"
+        marker = self._options.out / "work" / f"{box.name}-{broken}.broken"
         with self._faults.noted("hang", hung), self._faults.noted("no-start", broken):
             marker.touch()
             await self._console.insist("apps", "restart", broken)
@@ -75,7 +76,7 @@ class Incidents:
         with self._load.through(others):
             async with self._load.aimed_at(list(held)[:6], REQUESTS_PER_S):
                 await asyncio.sleep(2)
-                await asyncio.gather(self._faults.power_off(box, DEATH_S), self._faults.pause(lost.node, DEATH_S))
+                await asyncio.gather(self._faults.power_off(box, DEATH_S), self._faults.pause(lost, DEATH_S))
 
     async def unreachable(self) -> None:
         """A busy box goes on beating, and no edge reaches it."""
@@ -95,31 +96,31 @@ class Incidents:
         async with self._load.aimed_at(list(held), REQUESTS_PER_S), self._load.aimed_at([MOVED], REQUESTS_PER_S / 4):
             await asyncio.sleep(2)
             with ExitStack() as cuts:
-                cuts.enter_context(self._faults.noted("split", box.node))
-                cuts.enter_context(box.bucket.cut())
-                cuts.enter_context(box.edges.cut([outsider.node.name]))
+                cuts.enter_context(self._faults.noted("split", box))
+                cuts.enter_context(box.machine.cut_from_bucket())
+                cuts.enter_context(box.machine.cut_from_edges([outsider.name]))
                 for other in (other for other in self._fleet.boxes if other is not box):
-                    cuts.enter_context(self._faults.noted("cut-edges", other.node))
-                    cuts.enter_context(other.edges.cut([edge.node.name for edge in inside]))
+                    cuts.enter_context(self._faults.noted("cut-edges", other))
+                    cuts.enter_context(other.machine.cut_from_edges([edge.name for edge in inside]))
                 for edge in inside:
-                    cuts.enter_context(self._faults.noted("cut-bucket", edge.node))
-                    cuts.enter_context(edge.bucket.cut())
+                    cuts.enter_context(self._faults.noted("cut-bucket", edge))
+                    cuts.enter_context(edge.machine.cut_from_bucket())
                 move = asyncio.create_task(self._move_later())
-                await outsider.node.start()
+                await outsider.start()
                 with self._load.through([*inside, outsider, outsider]):
                     await asyncio.sleep(SPLIT_S)
             with self._load.through([*inside, outsider]):
                 await move
                 await asyncio.sleep(AFTER_SPLIT_S)
         await self._load.finish()
-        await self._faults.stop(outsider.node)
+        await self._faults.stop(outsider)
 
     async def _move_later(self) -> None:
         await asyncio.sleep(MOVED_AFTER_S)
         await self._console.insist("hosts", "add", MOVED, "--app", "after-the-split", "--replace")
         await self._console.insist("apps", "show", "after-the-split", "--json")
 
-    async def _victim(self) -> tuple[Box, dict[str, str]]:
+    async def _victim(self) -> tuple[Node, dict[str, str]]:
         """Picks among the boxes that hold a fair share, once the faults before have had time to pass."""
         await asyncio.sleep(3)
         held = [(box, await steady_hostnames(box)) for box in self._fleet.boxes]
@@ -127,7 +128,7 @@ class Incidents:
         return self._random.choice(held[: len(held) // 2])
 
 
-async def steady_hostnames(box: Box) -> dict[str, str]:
+async def steady_hostnames(box: Node) -> dict[str, str]:
     """Returns the hostnames that a box serves and no operator changes, with their apps."""
-    held = (await exchange(box.node.admin, "GET", "/v1/hostnames", 10)).fields().get("hostnames", [])
+    held = (await exchange(box.admin, "GET", "/v1/hostnames", 10)).fields().get("hostnames", [])
     return {row["hostname"]: row["app"] for row in held if row["hostname"].startswith("site-")}

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager, contextmanager
 from audit.entries import Request
 from audit.record import Journal
 from audit.recording.client import exchange
-from audit.recording.fleet import Edge
+from audit.recording.node import Node
 
 REQUESTS_PER_S = 100
 WRITE_SHARE = 0.4
@@ -25,7 +25,7 @@ SWEEP_WIDTH = 16
 class Load:
     """Most requests go to a few hot hostnames and to those that operators keep changing."""
 
-    def __init__(self, edges: list[Edge], steady: list[str], changing: list[str], seed: int, journal: Journal) -> None:
+    def __init__(self, edges: list[Node], steady: list[str], changing: list[str], seed: int, journal: Journal) -> None:
         """`steady` hostnames always exist. `changing` ones come and go."""
         self._edges = edges
         self._steady = steady
@@ -54,7 +54,7 @@ class Load:
             stream.cancel()
 
     @contextmanager
-    def through(self, edges: list[Edge]) -> Iterator[None]:
+    def through(self, edges: list[Node]) -> Iterator[None]:
         """Has the load balancer use these edges."""
         usual, self._edges = self._edges, edges
         try:
@@ -92,7 +92,7 @@ class Load:
             request.add_done_callback(self._open.discard)
             await asyncio.sleep(self._random.expovariate(per_s))
 
-    async def _send(self, edge: Edge, hostname: str, method: str, delay: float = 0) -> int:
+    async def _send(self, edge: Node, hostname: str, method: str, delay: float = 0) -> int:
         number, sent = next(self._ids), time.time()
         headers = {
             "Host": self._random.choice([hostname, hostname.upper(), f"{hostname}."]),
@@ -104,7 +104,7 @@ class Load:
         fields = reply.fields()
         self._journal.add(
             Request(
-                *(number, edge.node.name, hostname, method, sent, time.time(), reply.status),
+                *(number, edge.name, hostname, method, sent, time.time(), reply.status),
                 refused=reply.headers.get("lamplighter-refused", ""),
                 retry_after="retry-after" in reply.headers,
                 text="" if fields else reply.body[:200],

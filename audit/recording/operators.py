@@ -12,8 +12,10 @@ from subprocess import PIPE
 
 from audit.entries import Command
 from audit.record import Journal
-from audit.recording.client import Address, exchange
-from audit.recording.node import ADMIN_TOKEN, LAUNCHER, Node, StuckError, environment
+from audit.recording.client import exchange
+from audit.recording.fleet import ADMIN_TOKEN
+from audit.recording.node import Node, StuckError
+from drill.client import LAUNCHER
 
 COMMAND_LIMIT_S = 120
 ATTEMPTS = 5
@@ -24,9 +26,9 @@ _TAKEN = re.compile(r'"key":"catalog/head","client":"cli/(add|remove)","outcome"
 class Console:
     """Runs `lamplighter` commands against the audit's store."""
 
-    def __init__(self, endpoint: Address, journal: Journal) -> None:
+    def __init__(self, environment: dict[str, str], journal: Journal) -> None:
         """Every command goes into the journal."""
-        self._environment = environment(endpoint)
+        self._environment = environment
         self._journal = journal
 
     async def run(self, *args: str, limit: float = COMMAND_LIMIT_S, cue: Cue | None = None) -> Command:
@@ -50,7 +52,7 @@ class Console:
     async def insist(self, *args: str) -> None:
         """Repeats a command until it succeeds."""
         for _ in range(ATTEMPTS):
-            command = await self.run(*args, limit=10 * COMMAND_LIMIT_S)  # The first one may have to build.
+            command = await self.run(*args)
             if command.code == 0:
                 return
             await asyncio.sleep(2)

@@ -4,24 +4,20 @@ import asyncio
 import itertools
 import random
 import shutil
-import signal
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack
-from functools import partial
 
-from audit.recording import damage, processes
+from audit.recording import damage
 from audit.recording.client import exchange
 from audit.recording.crossing import Crosser
-from audit.recording.faults import Faults
-from audit.recording.fleet import Box, Fleet
+from audit.recording.faults import Faults, NodeFault
+from audit.recording.fleet import Fleet
 from audit.recording.incidents import Incidents, steady_hostnames
 from audit.recording.load import Load
 from audit.recording.node import Node
 from audit.recording.operators import Console, Mover, Operator
 from audit.recording.options import Options
-
-BoxFault = Callable[[Box, float], Awaitable[None]]
 
 NAMES = (
     *("upkeep", "outage", "abandoned", "planned", "operating", "drains", "second-outage", "sick", "death"),
@@ -72,7 +68,7 @@ class Phases:
 
     async def start(self) -> None:
         """Starts every box and edge."""
-        await asyncio.gather(self._fleet.start_nodes(), self._fleet.driven.node.start())
+        await asyncio.gather(self._fleet.start_nodes(), self._fleet.driven.start())
 
     def in_order(self) -> dict[str, Callable[[], Awaitable[None]]]:
         """Names the phases as the record does."""
@@ -122,12 +118,12 @@ class Phases:
     async def _planned(self) -> None:
         """Only what should fail no request: drains, changes to hostnames, and a second agent under a live name."""
         drained, restarted = self._random.sample(self._fleet.boxes[1:], 2)
-        twin = self._fleet.twin.node
+        twin = self._fleet.twin
         with self._faults.noted("twin", twin):
             await asyncio.gather(
                 twin.start(),
                 self._faults.drain(drained, 6),
-                self._faults.terminate(restarted.node, 8),
+                self._faults.terminate(restarted, 8),
                 self._mover.work(time.time() + PLANNED_S),
                 *(operator.work(time.time() + PLANNED_S) for operator in self._operators),
                 *(crosser.work(time.time() + PLANNED_S, self._fleet.edges) for crosser in self._crossers),
@@ -145,8 +141,8 @@ class Phases:
             hostnames = list(await steady_hostnames(box)) or [self._load.pick()]
             async with self._load.aimed_at(hostnames, DRAIN_REQUESTS_PER_S):
                 await asyncio.sleep(2)
-                await (self._faults.drain(box, 0) if number % 2 else self._faults.terminate(box.node, 0))
-            await box.node.ready()
+                await (self._faults.drain(box, 0) if number % 2 else self._faults.terminate(box, 0))
+            await box.ready()
 
     async def _drain_an_edge(self) -> None:
         edge = self._random.choice(self._fleet.edges)
@@ -154,8 +150,8 @@ class Phases:
             await asyncio.sleep(2)
             with self._load.through([other for other in self._fleet.edges if other is not edge]):
                 await asyncio.sleep(0.4)  # What was sent has arrived, and the slow requests are still in hand.
-                await self._faults.terminate(edge.node, 0)
-                await edge.node.ready()
+                await self._faults.terminate(edge, 0)
+                await edge.ready()
 
     async def _second_outage(self) -> None:
         """An outage for restarted boxes. Rebalancing would still be filling them, so it is off meanwhile."""
@@ -167,15 +163,15 @@ class Phases:
     async def _crossing(self) -> None:
         """Names leave or join a wildcard while the box that answers one fails, and an edge cannot hear of it."""
         faults = self._faults
-        kinds: list[BoxFault] = [*faults.of_wires, faults.isolate, faults.pause_agent, faults.power_off]
-        kinds += [partial(_on_node, faults.pause), partial(_on_node, faults.kill)]
+        kinds: list[NodeFault] = [*faults.of_wires, faults.isolate, faults.pause_agent, faults.power_off]
+        kinds += [faults.pause, faults.kill]
         drawn = self._random.sample(kinds, len(CROSSING_FAULTS_S))
         for aim, fault, seconds in zip(itertools.cycle(self._crossers), drawn, CROSSING_FAULTS_S):
             stale, fresh = self._random.sample(self._fleet.edges, 2)
             async with self._load.aimed_at([crosser.name for crosser in self._crossers], CROSSING_REQUESTS_PER_S):
                 await asyncio.sleep(2)
-                route = (await exchange(fresh.node.admin, "GET", f"/v1/hostnames/{aim.name}", 10)).fields()
-                owners = [box for box in self._fleet.boxes if box.node.name == route.get("box")]
+                route = (await exchange(fresh.admin, "GET", f"/v1/hostnames/{aim.name}", 10)).fields()
+                owners = [box for box in self._fleet.boxes if box.name == route.get("box")]
                 await asyncio.gather(
                     fault(self._random.choice(owners or self._fleet.boxes), seconds),
                     faults.cut_bucket(stale, seconds),
@@ -205,7 +201,7 @@ class Phases:
         _, _, sleeper, *victims = self._random.sample(self._fleet.boxes, len(self._fleet.boxes))
         deck = self._deck(random.Random(self._random.random()))
         await asyncio.gather(
-            self._faults.pause(sleeper.node, LONG_PAUSE_S),
+            self._faults.pause(sleeper, LONG_PAUSE_S),
             *(self._trouble_box(box, deck, until, random.Random(self._random.random())) for box in victims),
             self._trouble_edges(until, random.Random(self._random.random())),
             self._trouble_store(until, random.Random(self._random.random())),
@@ -219,14 +215,14 @@ class Phases:
         """Every edge and all boxes but one go silent, until that one has taken everything or the deadline is past."""
         _, *lost = self._random.sample(self._fleet.boxes, len(self._fleet.boxes))
         deadline = time.time() + PAST_THE_DEADLINE_S
-        nodes = [box.node for box in lost] + [edge.node for edge in self._fleet.edges]
+        nodes = [*lost, *self._fleet.edges]
         with ExitStack() as faults:
             for node in nodes:
                 faults.enter_context(self._faults.noted("power-off", node))
             with ExitStack() as cuts:
                 for box in lost:
-                    cuts.enter_context(box.bucket.cut())
-                    cuts.enter_context(box.edges.cut())
+                    cuts.enter_context(box.machine.cut_from_bucket())
+                    cuts.enter_context(box.machine.cut_from_edges())
                 await asyncio.gather(*(node.kill_machine() for node in nodes))
                 while time.time() < deadline and not await self._all_on_one_box():
                     await asyncio.sleep(1)
@@ -234,61 +230,53 @@ class Phases:
         if self._options.rides_out:
             await asyncio.sleep(UNCONFIRMED_S)
             await self._console.run("status")
-            await asyncio.gather(*(self._console.run("confirm-down", box.node.name) for box in lost))
+            await asyncio.gather(*(self._console.run("confirm-down", box.name) for box in lost))
 
     async def _damage(self) -> None:
         """The bucket goes back in time or loses an object, and is recovered."""
         store = self._fleet.store
-        backup = self._options.out / "disks" / "backup"
-        with self._faults.noted("backup", store), processes.paused([store.pid]):
+        backup = self._options.out / "work" / "backup"
+        with self._faults.noted("backup", store), store.machine.frozen("agent"):
             await asyncio.sleep(0.1)
-            shutil.copytree(store.disk, backup)
+            shutil.copytree(store.machine.disk, backup)
         if self._random.random() < 0.5:
             await asyncio.sleep(self._random.uniform(0.2, 1.5))  # So little changes that it is hard to notice.
         else:
             await asyncio.gather(
-                self._faults.kill(self._random.choice(self._fleet.boxes).node, 1),
+                self._faults.kill(self._random.choice(self._fleet.boxes), 1),
                 *(operator.give() for operator in self._operators),
                 *(crosser.cross(self._fleet.edges) for crosser in self._crossers),
                 asyncio.sleep(self._random.uniform(3, 7)),
             )
         with self._faults.noted(self._options.damage, store):
             if self._options.damage == "old-disk":
-                await store.signal(signal.SIGKILL)
-                shutil.rmtree(store.disk)
-                backup.rename(store.disk)
+                await store.kill_machine()
+                store.machine.wipe()
+                backup.rename(store.machine.disk)
                 await store.start()
             else:
                 key = "roster" if self._options.damage == "lost-roster" else "apps/0"
-                await damage.delete(store.admin, key)
+                await damage.delete(store.listen, self._fleet.processes.environment(), key)
             await asyncio.sleep(DAMAGED_S)
             if self._options.rides_out:
                 await self._console.run("recover", "--json")
             await self._console.insist("recover", "--json", *(["--none-cut-off"] if self._options.rides_out else []))
 
-    def _deck(self, draws: random.Random) -> Iterator[BoxFault]:
+    def _deck(self, draws: random.Random) -> Iterator[NodeFault]:
         """Deals every kind of fault once before any comes again."""
         faults = self._faults
-        kinds: list[BoxFault] = [
-            *faults.of_boxes,
-            *faults.of_wires,
-            *(partial(_on_node, fault) for fault in faults.of_nodes),
-        ]
+        kinds: list[NodeFault] = [*faults.of_boxes, *faults.of_wires, *faults.of_nodes]
         while True:
             yield from draws.sample(kinds, len(kinds))
 
-    async def _trouble_box(self, box: Box, deck: Iterator[BoxFault], until: float, draws: random.Random) -> None:
+    async def _trouble_box(self, box: Node, deck: Iterator[NodeFault], until: float, draws: random.Random) -> None:
         while await _rest(draws.uniform(1, 10), until):
             await next(deck)(box, _length(draws, until))
 
     async def _trouble_edges(self, until: float, draws: random.Random) -> None:
         while await _rest(draws.uniform(2, 8), until):
             edge = draws.choice(self._fleet.edges)
-            faults: list[Callable[[float], Awaitable[None]]] = [
-                partial(fault, edge.node) for fault in self._faults.of_nodes
-            ]
-            faults.append(partial(self._faults.cut_bucket, edge))
-            await draws.choice(faults)(_length(draws, until))
+            await draws.choice([*self._faults.of_nodes, self._faults.cut_bucket])(edge, _length(draws, until))
 
     async def _trouble_store(self, until: float, draws: random.Random) -> None:
         faults = [self._faults.kill, self._faults.pause, self._faults.brown_out]
@@ -316,15 +304,11 @@ class Phases:
         calm = 0
         for _ in range(30):
             status = (await self._console.run("status", "--json")).fields()
-            running = sum(box.node.running for box in [*self._fleet.boxes, self._fleet.driven])
+            running = sum(box.running for box in [*self._fleet.boxes, self._fleet.driven])
             whole = status.get("settled") and status["states"] == {"serving": running}
             calm = calm + 1 if whole else 0
             if calm == 3:
                 return
-
-
-def _on_node(fault: Callable[[Node, float], Awaitable[None]], box: Box, seconds: float) -> Awaitable[None]:
-    return fault(box.node, seconds)
 
 
 def _length(draws: random.Random, until: float) -> float:

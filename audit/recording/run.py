@@ -36,20 +36,20 @@ async def record(options: Options) -> None:
     try:
         await run
     finally:
-        await fleet.stop()
         others = asyncio.all_tasks() - {asyncio.current_task()}
         for task in others:
             task.cancel()
         await asyncio.gather(*others, return_exceptions=True)
+        await asyncio.to_thread(fleet.processes.close)
         journal.close()
-        shutil.rmtree(options.out / "disks", ignore_errors=True)
+        shutil.rmtree(options.out / "work", ignore_errors=True)
 
 
 async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
     # One app in five has two hostnames.
     hostnames = {f"site-{n}.test": f"app-{n - (n % 6 == 5)}" for n in range(options.hostnames)}
     journal.add(Setup(options.seed, options.settings, options.real_apps, hostnames, options.prepare))
-    console = Console(fleet.operators.address, journal)
+    console = Console(fleet.processes.environment(relay="operators"), journal)
     await _prepare(options, fleet, console, hostnames)
     operators = [Operator(name, console, options.seed) for name in ("north", "south")]
     mover = Mover(console, options.out / STORE_LOG)
@@ -74,10 +74,10 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
     await phase("start", phases.start)
     watchers = [load.run()]
     for box in [*fleet.boxes, fleet.driven]:
-        watchers += [watch.watch_serving(box.node, journal), watch.watch_members(box.node, journal)]
+        watchers += [watch.watch_serving(box, journal), watch.watch_members(box, journal)]
     for edge in fleet.edges:
-        watchers += [watch.watch_routes(edge.node, load.pick, journal), watch.watch_readiness(edge.node, journal)]
-        watchers.append(watch.watch_routes(edge.node, partial(random.choice, crossing), journal))
+        watchers += [watch.watch_routes(edge, load.pick, journal), watch.watch_readiness(edge, journal)]
+        watchers.append(watch.watch_routes(edge, partial(random.choice, crossing), journal))
     background = [asyncio.create_task(watcher) for watcher in watchers]
     async with load.aimed_at(crossing, CROSSING_REQUESTS_PER_S):
         for name, act in phases.in_order().items():
@@ -91,8 +91,7 @@ async def _run(options: Options, fleet: Fleet, journal: Journal) -> None:
 
 
 async def _prepare(options: Options, fleet: Fleet, console: Console, hostnames: dict[str, str]) -> None:
-    await console.insist("--version")
-    await fleet.start_store()
+    await fleet.store.start()
     await console.insist("init", f"--slots={options.slots or options.hostnames + SPARE_SLOTS}")
     listing = options.out / "hostnames.csv"
     listing.write_text("hostname,app\n" + "".join(f"{hostname},{app}\n" for hostname, app in hostnames.items()))

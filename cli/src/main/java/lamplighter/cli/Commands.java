@@ -18,6 +18,7 @@ import lamplighter.cli.hosts.HostsCommand;
 import lamplighter.cli.up.UpCommand;
 import lamplighter.drill.CheckCommand;
 import lamplighter.drill.DrillCommand;
+import lamplighter.drill.fleet.FleetCommand;
 import lamplighter.edge.EdgeCommand;
 import lamplighter.node.doctor.DoctorCommand;
 import lamplighter.store.StoreCommand;
@@ -45,6 +46,7 @@ final class Commands {
             "guard",
             "drill",
             "check",
+            "fleet",
             "completion");
 
     private Commands() {}
@@ -77,6 +79,7 @@ final class Commands {
             case "guard" -> new GuardCommand();
             case "drill" -> new DrillCommand();
             case "check" -> new CheckCommand();
+            case "fleet" -> new FleetCommand();
             case "completion" -> new CompletionCommand();
             default -> throw new IllegalArgumentException("no command " + name);
         };

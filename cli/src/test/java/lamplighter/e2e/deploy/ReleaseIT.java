@@ -47,7 +47,7 @@ class ReleaseIT {
 
     /** The JVM goes on in silence without a cache that does not suit its flags, unless told that it must have it. */
     @ParameterizedTest
-    @ValueSource(strings = {"status", "box", "guard", "box-group", "edge", "store", "drill"})
+    @ValueSource(strings = {"status", "box", "guard", "box-group", "edge", "store", "drill", "fleet"})
     void everyRoleCanUseTheStartUpCacheAndPrintsNoWarning(String role) throws Exception {
         var insist =
                 Map.of("LAMPLIGHTER_AOT", "on", "LAMPLIGHTER_JAVA_OPTS", "-XX:AOTMode=on -XX:+PrintCommandLineFlags");

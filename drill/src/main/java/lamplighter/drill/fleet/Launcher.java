@@ -36,7 +36,7 @@ final class Launcher implements AutoCloseable {
      * Starts a node, and appends its output to the log of that name. It gets a session of its own: Linux shares the CPU
      * out by session, and wakes the stopped members of a process group when the shell that made it exits.
      */
-    Process start(String log, List<String> commandLine) {
+    Process start(String log, List<String> commandLine, Map<String, String> variables) {
         var command = new ArrayList<>(List.of("setsid"));
         command.addAll(commandLine);
         var builder = new ProcessBuilder(command)
@@ -45,6 +45,7 @@ final class Launcher implements AutoCloseable {
                 .redirectOutput(Redirect.appendTo(logFile(log).toFile()));
         builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
         builder.environment().putAll(environment);
+        builder.environment().putAll(variables);
         closing.readLock().lock();
         try {
             if (closed) {
@@ -64,7 +65,7 @@ final class Launcher implements AutoCloseable {
 
     /** Runs a command to its end. */
     void run(List<String> commandLine) throws InterruptedException {
-        Process process = start("commands", commandLine);
+        Process process = start("commands", commandLine, Map.of());
         boolean ended = process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES);
         if (!ended || process.exitValue() != 0) {
             String how = ended ? "exited " + process.exitValue() : "did not end";

@@ -47,6 +47,15 @@ public record Layout(Scenario scenario, int boxesPerProcess) {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
+    /** Those at the start, and those that join. */
+    int mostBoxes() {
+        return scenario.boxes()
+                + scenario.events().stream()
+                        .filter(event -> event.action() == Action.JOIN)
+                        .mapToInt(Event::count)
+                        .sum();
+    }
+
     /** The number of boxes in each of the pool's processes. */
     List<Integer> processes(String pool) {
         int boxes = scenario.pools().getOrDefault(pool, 0);

@@ -1,9 +1,16 @@
 package lamplighter.drill.fleet;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -17,17 +24,30 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
     private static final long LONGEST_START = 300 * Time.SECOND;
     private static final int LONGEST_EXIT_MINUTES = 10;
+    private static final int SIGNALLED = 128;
+    private static final String JAVA_OPTIONS = "LAMPLIGHTER_JAVA_OPTS";
 
     private final Launcher launcher;
     private final Role role;
     private final String pool;
     private final List<Node> nodes;
     private final List<String> arguments;
+    private final String javaOptions;
     private final Consumer<String> trouble;
     private final AtomicBoolean reserved = new AtomicBoolean();
     private volatile @Nullable Process process;
     private volatile @Nullable Process meantToRun;
-    private volatile List<ProcessHandle> frozen = List.of();
+
+    /** Each process that a fault has stopped, and whether it was stopped before. */
+    private final SequencedMap<ProcessHandle, Boolean> frozen = new LinkedHashMap<>();
+
+    /** Which of a machine's processes a fault hits. An edge or the store counts as an agent. */
+    public enum Part {
+        AGENT,
+        GUARD,
+        AGENT_AND_GUARD,
+        ALL
+    }
 
     Machine(
             Launcher launcher,
@@ -35,12 +55,14 @@ public final class Machine {
             String pool,
             List<Node> nodes,
             List<String> arguments,
+            String javaOptions,
             Consumer<String> trouble) {
         this.launcher = launcher;
         this.role = role;
         this.pool = pool;
         this.nodes = nodes;
         this.arguments = arguments;
+        this.javaOptions = javaOptions;
         this.trouble = trouble;
     }
 
@@ -79,10 +101,18 @@ public final class Machine {
         reserved.set(false);
     }
 
-    /** Starts it, and waits until {@code answers}. */
-    void start(BooleanSupplier answers) throws InterruptedException {
-        Process started = launcher.start(name(), arguments);
-        process = started;
+    /** Starts the process from that launcher, with these variables beside the fleet's. */
+    void launch(Path program, Map<String, String> environment) {
+        var commandLine = new ArrayList<>(List.of(program.toString()));
+        commandLine.addAll(arguments);
+        var variables = new HashMap<>(environment);
+        variables.put(JAVA_OPTIONS, System.getenv().getOrDefault(JAVA_OPTIONS, "") + " " + javaOptions);
+        process = launcher.start(name(), commandLine, variables);
+    }
+
+    /** Waits until {@code answers}. From then on, an exit that no signal asked for is trouble. */
+    void await(BooleanSupplier answers) throws InterruptedException {
+        Process started = current();
         long deadline = Time.now() + LONGEST_START;
         while (!answers.getAsBoolean()) {
             if (!started.isAlive() || Time.now() > deadline) {
@@ -98,31 +128,86 @@ public final class Machine {
         });
     }
 
-    /** Stops the agent, its guard and its apps where they stand. Their sockets stay open and say nothing. */
-    public void freeze(ProcessTree tree) {
-        frozen = tree.family(living());
-        frozen.forEach(Signal.STOP::sendTo);
-        frozen.stream().skip(1).forEach(launcher::froze);
+    /** A fault that hits nothing must not be recorded as if it had. */
+    public void requireAlive() {
+        if (!current().isAlive()) {
+            throw launcher.failure(role + " " + name() + " cannot be signalled", name());
+        }
     }
 
-    public void thaw() {
-        frozen.forEach(Signal.CONT::sendTo);
-        frozen = List.of();
+    /** Parents come first. There are none once the agent has ended. */
+    List<ProcessHandle> processes(Part part, ProcessTree tree) {
+        ProcessHandle agent = current().toHandle();
+        return tree.family(agent).stream()
+                .filter(member -> agent.isAlive()
+                        && switch (part) {
+                            case AGENT -> member.equals(agent);
+                            case GUARD -> ProcessTree.isGuard(member);
+                            case AGENT_AND_GUARD -> member.equals(agent) || ProcessTree.isGuard(member);
+                            case ALL -> true;
+                        })
+                .toList();
+    }
+
+    /**
+     * Stops those processes where they stand. Their sockets stay open and say nothing. Returns whether any was new, since
+     * one may have been started after the tree was scanned.
+     */
+    public synchronized boolean freeze(Part part, ProcessTree tree) {
+        int before = frozen.size();
+        for (ProcessHandle member : processes(part, tree)) {
+            frozen.putIfAbsent(member, ProcessTree.isStopped(member));
+            Signal.STOP.sendTo(member);
+            if (member.pid() != current().pid()) {
+                launcher.froze(member);
+            }
+        }
+        return frozen.size() > before;
+    }
+
+    void freeze(Part part) {
+        boolean foundMore = true;
+        while (foundMore) {
+            foundMore = freeze(part, ProcessTree.scan());
+        }
+    }
+
+    /** Apps go on first, as they may after a real pause. Those that their guard had stopped stay so. */
+    public synchronized void thaw() {
+        frozen.reversed().forEach((member, wasStopped) -> (wasStopped ? Signal.NONE : Signal.CONT).sendTo(member));
+        frozen.clear();
+    }
+
+    /** SIGKILL to all of them at one moment, so that none reacts to another's end. */
+    synchronized void kill(Part part) {
+        freeze(part);
+        abandon(ProcessTree.scan());
+        frozen.keySet().forEach(Signal.KILL::sendTo);
+        frozen.clear();
     }
 
     /** SIGKILL to the agent alone. */
     public void kill(ProcessTree tree) {
-        end(Signal.KILL, tree);
+        abandon(tree);
+        Signal.KILL.sendTo(current().toHandle());
     }
 
     public void terminate(ProcessTree tree) {
-        end(Signal.TERM, tree);
+        abandon(tree);
+        Signal.TERM.sendTo(current().toHandle());
     }
 
-    private void end(Signal signal, ProcessTree tree) {
+    private void abandon(ProcessTree tree) {
         meantToRun = null;
-        launcher.adopt(tree.family(current().toHandle()));
-        signal.sendTo(living());
+        launcher.adopt(processes(Part.ALL, tree));
+    }
+
+    /** Completes with the exit code, or with minus the number of the signal that ended it. */
+    CompletableFuture<Integer> onExit() {
+        return current()
+                .onExit()
+                .thenApply(Process::exitValue)
+                .thenApply(code -> code > SIGNALLED ? SIGNALLED - code : code);
     }
 
     /** Waits for the process to end, and gives its exit code. */
@@ -140,19 +225,10 @@ public final class Machine {
     }
 
     /** The process, unless it is starting, frozen, draining or gone. */
-    Optional<ProcessHandle> running() {
+    synchronized Optional<ProcessHandle> running() {
         return Optional.ofNullable(meantToRun)
                 .filter(started -> started.isAlive() && frozen.isEmpty())
                 .map(Process::toHandle);
-    }
-
-    /** A fault that hits nothing must not be recorded as if it had. */
-    private ProcessHandle living() {
-        ProcessHandle handle = current().toHandle();
-        if (!handle.isAlive()) {
-            throw launcher.failure(role + " " + name() + " cannot be signalled", name());
-        }
-        return handle;
     }
 
     private Process current() {

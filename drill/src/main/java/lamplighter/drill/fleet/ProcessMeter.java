@@ -43,10 +43,8 @@ public final class ProcessMeter {
         try {
             for (ProcessHandle member : tree.family(process)) {
                 Path proc = Path.of("/proc", Long.toString(member.pid()));
-                if (member.equals(process) || isGuard(member)) {
-                    String stat = Files.readString(proc.resolve("stat"));
-                    List<String> fields =
-                            List.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1));
+                if (member.equals(process) || ProcessTree.isGuard(member)) {
+                    List<String> fields = ProcessTree.stat(member);
                     ticks += Long.parseLong(fields.get(USER_TIME)) + Long.parseLong(fields.get(SYSTEM_TIME));
                     threads += Integer.parseInt(fields.get(THREADS));
                     pssKib += pssKib(proc);
@@ -67,13 +65,6 @@ public final class ProcessMeter {
                 ticks * MS_PER_CLOCK_TICK,
                 threads,
                 descriptors));
-    }
-
-    private static boolean isGuard(ProcessHandle process) {
-        return process.info()
-                .arguments()
-                .filter(arguments -> List.of(arguments).contains("guard"))
-                .isPresent();
     }
 
     private static long pssKib(Path proc) throws IOException {

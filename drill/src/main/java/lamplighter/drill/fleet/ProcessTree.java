@@ -1,5 +1,8 @@
 package lamplighter.drill.fleet;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,5 +31,26 @@ public final class ProcessTree {
             family.addAll(children.getOrDefault(family.get(i).pid(), List.of()));
         }
         return family;
+    }
+
+    static boolean isGuard(ProcessHandle process) {
+        return process.info()
+                .arguments()
+                .filter(arguments -> List.of(arguments).contains("guard"))
+                .isPresent();
+    }
+
+    static boolean isStopped(ProcessHandle process) {
+        try {
+            return stat(process).getFirst().equals("T");
+        } catch (IOException endedMeanwhile) {
+            return false;
+        }
+    }
+
+    /** The fields of /proc/PID/stat that follow the command's name. */
+    static List<String> stat(ProcessHandle process) throws IOException {
+        String stat = Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"));
+        return List.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1));
     }
 }

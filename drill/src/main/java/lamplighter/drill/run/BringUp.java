@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import lamplighter.drill.fleet.DrillFailure;
-import lamplighter.drill.fleet.Fleet;
 import lamplighter.drill.fleet.Machine;
+import lamplighter.drill.fleet.ScenarioFleet;
 import lamplighter.drill.observe.AuditTail;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Time;
@@ -20,7 +20,7 @@ final class BringUp {
     private static final long LONGEST_WAIT = 300 * Time.SECOND;
 
     private final DrillContext context;
-    private final Fleet fleet;
+    private final ScenarioFleet fleet;
     private final AuditTail audit;
     private volatile Supplier<String> state = () -> "";
 
@@ -59,7 +59,7 @@ final class BringUp {
         state = () -> "%,d of %,d boxes are in the roster".formatted(audit.admittedBoxes(), boxes);
         long began = Time.now();
         Tasks.all(
-                fleet.machines(Role.BOX).stream()
+                fleet.nodes().machines(Role.BOX).stream()
                         .<Tasks.Task>map(machine -> () -> context.start(machine))
                         .toList(),
                 Runtime.getRuntime().availableProcessors() / 2);
@@ -78,7 +78,7 @@ final class BringUp {
 
     private void startEdges(List<String> hostnames) throws InterruptedException {
         state = () -> "starting the edges, and looking up every hostname";
-        List<Machine> edges = fleet.machines(Role.EDGE);
+        List<Machine> edges = fleet.nodes().machines(Role.EDGE);
         Tasks.all(
                 edges.stream()
                         .<Tasks.Task>map(edge -> () -> {

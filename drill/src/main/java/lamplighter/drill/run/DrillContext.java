@@ -2,9 +2,9 @@ package lamplighter.drill.run;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import lamplighter.drill.fleet.Fleet;
 import lamplighter.drill.fleet.Machine;
 import lamplighter.drill.fleet.Node;
+import lamplighter.drill.fleet.ScenarioFleet;
 import lamplighter.drill.observe.Observer;
 import lamplighter.drill.record.Recorder;
 import lamplighter.drill.scenario.Role;
@@ -12,7 +12,7 @@ import lamplighter.drill.scenario.Scenario;
 
 /** What the parts of a drill on this machine work with. */
 record DrillContext(
-        Scenario scenario, Fleet fleet, Observer observer, Recorder recorder, Progress progress, Tasks tasks) {
+        Scenario scenario, ScenarioFleet fleet, Observer observer, Recorder recorder, Progress progress, Tasks tasks) {
 
     /** The drill's hostnames, by number. Each is its own app. */
     static List<String> hostnames(int first, int count) {

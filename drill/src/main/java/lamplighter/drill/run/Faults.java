@@ -3,11 +3,12 @@ package lamplighter.drill.run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import lamplighter.drill.fleet.Machine;
-import lamplighter.drill.fleet.Node;
+import lamplighter.drill.fleet.Machine.Part;
 import lamplighter.drill.fleet.ProcessTree;
 import lamplighter.drill.fleet.StoreControl.Impairment;
 import lamplighter.drill.observe.Prober.ProbeGroup;
@@ -42,19 +43,20 @@ final class Faults {
         List<String> names =
                 victims.stream().flatMap(victim -> victim.names().stream()).toList();
         switch (event.action()) {
-            case POWER_OFF, PAUSE -> signal(index, event, victims, Machine::freeze);
+            case POWER_OFF, PAUSE -> signal(index, event, victims, (machine, tree) -> machine.freeze(Part.ALL, tree));
             case KILL, RESTART, RESTART_EMPTY -> signal(index, event, victims, Machine::kill);
             case DRAIN -> signal(index, event, victims, Machine::terminate);
             case CUT_BUCKET -> impair(index, event, victims, new Impairment.Cut(names));
             case SLOW_BUCKET -> impair(index, event, victims, new Impairment.Slow(names, event.extraMs()));
             case CUT_EDGES -> cutEdges(index, event, victims);
-            case STORE_THROTTLE -> impair(index, event, List.of(store()), new Impairment.Throttle(event.maxRps()));
+            case STORE_THROTTLE ->
+                impair(index, event, List.of(store()), new Impairment.Everyone(Map.of("max_rps", event.maxRps())));
             case STORE_RESTART -> signal(index, event, List.of(store()), Machine::kill);
             case JOIN, ADD_HOSTNAMES, REMOVE_HOSTNAMES -> throw new IllegalArgumentException("no fault: " + event);
         }
     }
 
-    void join(int index, Event event) throws InterruptedException {
+    void join(int index, Event event) throws IOException, InterruptedException {
         Machine machine = context.fleet().addBoxes(Objects.requireNonNull(event.pool()), 1);
         Hit hit = record(index, event, List.of(new Victim(machine, machine.nodes())), Time.now(), 0);
         context.start(machine);
@@ -72,6 +74,7 @@ final class Faults {
         var times = new ArrayList<Long>();
         for (Victim victim : victims) {
             context.setUp(victim.machine(), false);
+            victim.machine().requireAlive();
             times.add(Time.now());
             signal.accept(victim.machine(), tree);
         }
@@ -81,7 +84,7 @@ final class Faults {
         }
         if (event.action() == Action.POWER_OFF || event.action() == Action.PAUSE) {
             ProcessTree withAppsStartedSince = ProcessTree.scan();
-            victims.forEach(victim -> victim.machine().freeze(withAppsStartedSince));
+            victims.forEach(victim -> victim.machine().freeze(Part.ALL, withAppsStartedSince));
         }
         for (int i = 0; i < victims.size() && (event.forS() != null || event.action() == Action.DRAIN); i++) {
             Victim victim = victims.get(i);
@@ -134,7 +137,7 @@ final class Faults {
             throws InterruptedException {
         int oneIn = probeOneIn(event, victims);
         long at = Time.now();
-        context.fleet().control().impose(impairment);
+        context.fleet().nodes().control().impose(impairment);
         Hit hit = record(index, event, victims, at, oneIn);
         Time.sleepUntil(end(event, hit));
         if (event.action() == Action.CUT_BUCKET && oneIn > 0) {
@@ -143,7 +146,7 @@ final class Faults {
                     .forEach(victim ->
                             context.observer().views().askServing(victim.names().getFirst()));
         }
-        context.fleet().control().lift(impairment);
+        context.fleet().nodes().control().lift(impairment);
         lift(hit, Time.now());
         if (isOutage(event, victims)) {
             context.observer().bucketReturned();
@@ -153,11 +156,14 @@ final class Faults {
     private void cutEdges(int index, Event event, List<Victim> victims) throws InterruptedException {
         int oneIn = probeOneIn(event, victims);
         long at = Time.now();
-        victims.forEach(victim -> victim.nodes().forEach(Node::cutFromEdges));
+        List<Runnable> mends = victims.stream()
+                .flatMap(victim -> victim.names().stream())
+                .map(box -> context.fleet().nodes().network().cutFromEdges(box, _ -> true))
+                .toList();
         Hit hit = record(index, event, victims, at, oneIn);
         Time.sleepUntil(end(event, hit));
         long mended = Time.now();
-        victims.forEach(victim -> victim.nodes().forEach(Node::reconnectToEdges));
+        mends.forEach(Runnable::run);
         lift(hit, mended);
     }
 
@@ -166,7 +172,7 @@ final class Faults {
         return event.action() == Action.CUT_BUCKET
                 && victims.getFirst().machine().role() == Role.BOX
                 && VictimPicker.boxes(victims)
-                        >= context.fleet().machines(Role.BOX).stream()
+                        >= context.fleet().nodes().machines(Role.BOX).stream()
                                 .filter(Machine::isRunning)
                                 .mapToInt(machine -> machine.nodes().size())
                                 .sum();

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import lamplighter.drill.fleet.DrillFailure;
-import lamplighter.drill.fleet.Fleet;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.fleet.Machine;
 import lamplighter.drill.fleet.ProcessMeter;
+import lamplighter.drill.fleet.ScenarioFleet;
 import lamplighter.drill.observe.Observer;
 import lamplighter.drill.observe.StoreMeter;
 import lamplighter.drill.record.Note;
@@ -39,7 +39,7 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         List<String> hostnames = DrillContext.hostnames(0, scenario.hostnames());
         try (var recorder = new Recorder(dir)) {
             var progress = new Progress(progressOut, recorder);
-            try (var fleet = new Fleet(ownLauncher, launcher, layout, dir, progress::trouble);
+            try (var fleet = new ScenarioFleet(ownLauncher, launcher, layout, dir, progress::trouble);
                     var observer =
                             new Observer(recorder, edges(fleet), hostnames, scenario.traffic(), scenario.seed(), "");
                     var storeMeter = fleet.meterStore(recorder);
@@ -53,14 +53,14 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
     }
 
     private static void play(DrillContext context, StoreMeter storeMeter) throws InterruptedException {
-        var processMeter = new ProcessMeter(context.fleet(), context.recorder());
+        var processMeter = new ProcessMeter(context.fleet().nodes(), context.recorder());
         context.progress().say("every hostname is bound; warming up");
         if (context.scenario().apps() != null) {
             context.observer().wakeAll();
         }
         context.observer().warmUp();
         boolean atPeak = context.scenario().traffic().shareOfPeak() > 0;
-        Supplier<Duration> edgeCpuTime = () -> context.fleet().cpuTime(Role.EDGE);
+        Supplier<Duration> edgeCpuTime = context.fleet()::edgeCpuTime;
         if (atPeak) {
             // A first round lets the edges compile their code while they have cores to spare.
             context.observer().measurePeak(edgeCpuTime);
@@ -87,7 +87,7 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
             context.tasks().every(Observer.USAGE_PERIOD, processMeter::read);
             context.tasks().every(Observer.USAGE_PERIOD, context.observer()::meterNodes);
             context.tasks().every(SERVING_PERIOD, () -> {
-                List<Machine> boxes = context.fleet().machines(Role.BOX);
+                List<Machine> boxes = context.fleet().nodes().machines(Role.BOX);
                 context.observer()
                         .views()
                         .askServing(boxes.get(random.nextInt(boxes.size())).name());
@@ -104,15 +104,15 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         processMeter.read();
     }
 
-    private static List<Edge> edges(Fleet fleet) {
-        return fleet.machines(Role.EDGE).stream()
+    private static List<Edge> edges(ScenarioFleet fleet) {
+        return fleet.nodes().machines(Role.EDGE).stream()
                 .map(machine -> machine.nodes().getFirst())
                 .map(node -> new Edge(node.name(), node.listen(), node.admin()))
                 .toList();
     }
 
-    private static Note.Setup setup(Scenario scenario, Fleet fleet) {
-        List<Integer> sizes = fleet.machines(Role.BOX).stream()
+    private static Note.Setup setup(Scenario scenario, ScenarioFleet fleet) {
+        List<Integer> sizes = fleet.nodes().machines(Role.BOX).stream()
                 .map(machine -> machine.nodes().size())
                 .toList();
         return new Note.Setup(

@@ -39,11 +39,12 @@ final class Tasks implements AutoCloseable {
         });
     }
 
-    /** Runs a task now, and again each period. */
+    /** Runs a task now, and again each period. It rests for half a period at least, so that no meter divides by a moment. */
     void every(long period, Task task) {
         start(() -> {
-            for (long next = Time.now() + period; ; next = Math.max(next + period, Time.now() + period / 2)) {
+            for (long next = Time.now(); ; ) {
                 task.run();
+                next = Math.max(next + period, Time.now() + period / 2);
                 Time.sleepUntil(next);
             }
         });

@@ -56,7 +56,7 @@ final class VictimPicker {
                 .collect(Collectors.toSet());
         // A box that started during an outage, and was not part of it, would rightly seal all the others.
         boolean evenIfDown = action == Action.CUT_BUCKET && target.share() == 1;
-        return context.fleet().machines(target.role()).stream()
+        return context.fleet().nodes().machines(target.role()).stream()
                 .filter(machine -> target.covers(machine.pool()))
                 .filter(machine -> action.hitsProcess() ? machine.isFree() : evenIfDown || machine.isRunning())
                 .flatMap(machine -> victimsOn(machine, action))
@@ -64,11 +64,12 @@ final class VictimPicker {
                 .toList();
     }
 
-    private static Stream<Victim> victimsOn(Machine machine, Action action) {
+    private Stream<Victim> victimsOn(Machine machine, Action action) {
         return action.hitsProcess()
                 ? Stream.of(new Victim(machine, machine.nodes()))
                 : machine.nodes().stream()
-                        .filter(node -> action != Action.CUT_EDGES || node.canBeCutFromEdges())
+                        .filter(node -> action != Action.CUT_EDGES
+                                || context.fleet().nodes().network().canCutFromEdges(node.name()))
                         .map(node -> new Victim(machine, List.of(node)));
     }
 

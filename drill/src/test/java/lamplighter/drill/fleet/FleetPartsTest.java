@@ -39,8 +39,8 @@ class FleetPartsTest {
 
     @Test
     void twoDrillsNeverShareAnAddress() throws Exception {
-        try (var first = Addresses.claim();
-                var second = Addresses.claim()) {
+        try (var first = Addresses.onLoopback();
+                var second = Addresses.onLoopback()) {
             assertThat(first.next()).isNotEqualTo(second.next());
         }
     }
@@ -48,24 +48,24 @@ class FleetPartsTest {
     @Test
     void aCutRelayPassesNothingNotEvenACloseUntilItIsMended() throws Exception {
         var loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        try (var addresses = Addresses.claim();
+        try (var addresses = Addresses.onLoopback();
                 var box = new ServerSocket();
                 var edge = new Socket()) {
             Addresses.Host host = addresses.next();
             box.bind(host.listen());
-            var relay = new Relay(loops.next(), host.relay(), host.listen());
-            edge.connect(host.relay());
+            var relay = new Relay(loops.next(), host.admin(), host.listen(), () -> (_, _) -> {});
+            edge.connect(host.admin());
             try (Socket accepted = box.accept()) {
                 edge.getOutputStream().write(1);
                 assertThat(accepted.getInputStream().read()).isEqualTo(1);
 
-                relay.cut();
+                Runnable mend = relay.cut(Relay.Direction.values());
                 edge.getOutputStream().write(2);
                 edge.close();
                 accepted.setSoTimeout(300);
                 assertThatThrownBy(accepted.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
 
-                relay.mend();
+                mend.run();
                 accepted.setSoTimeout(0);
                 assertThat(accepted.getInputStream().readAllBytes()).containsExactly(2);
             }
@@ -78,7 +78,7 @@ class FleetPartsTest {
     void closingEndsFrozenProcessesAndTheirChildren(@TempDir Path logs) throws Exception {
         List<ProcessHandle> family;
         try (var launcher = new Launcher(logs, Map.of())) {
-            ProcessHandle parent = launcher.start("sh", List.of("/bin/sh", "-c", "sleep 100 & wait"))
+            ProcessHandle parent = launcher.start("sh", List.of("/bin/sh", "-c", "sleep 100 & wait"), Map.of())
                     .toHandle();
             while (parent.children().findAny().isEmpty()) {
                 Time.sleep(10 * Time.MILLISECOND);
