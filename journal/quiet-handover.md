@@ -15,7 +15,7 @@ app may run, so the old and the new box cannot overlap as they do behind an ordi
 
 "Like" is the same method and path, less the query and any part with a digit. It is learnt from the requests in flight during the
 wait, so a request in quiet times pays nothing for it. The requests are held in the box and the tenure stays open, so the wait can be
-called off. That is what lets rebalancing cut nothing: `Holding` has no way back from closing, and was not given one.
+called off. That is what lets rebalancing cut nothing: a slot that has closed has already cut its requests.
 
 Rebalancing that waits passively for a gap was ruled out on paper: an app with overlapping 4 s answers never has one, so a new box would
 never fill. It holds requests as a drain does, and gives up where a drain would cut. The owner then writes itself back as heir.

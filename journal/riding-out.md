@@ -48,6 +48,30 @@ beat collected, and then beat again under a new term, while the roster waits on 
 | A campaign, one seed in thousands | A binding named only one owner to wait for. That was safe, by an argument about the order of epochs, and the checker did not accept it. | A list, which needs no argument. |
 | Another, 3 seeds in 10,000 | An operator gave a hostname to another app while an unconfirmed box still served it under the old one. Orders took "its owner has left" for "has stopped". | Orders wait for unconfirmed owners, as heirs do. |
 | A review by someone else | Two copies ran. A beat went back to an older version while its box rode; the warden revoked that version's term, which was long closed, and took the answer for proof. | A beat that went back proves nothing, like a lost one. |
+| An outside audit, one request in 16,614 | A stall of 0.3 s made a box's vouches late. It resumed on its witnesses, one roster read before it ran on beats again, and in that moment refused a commit as if the bucket were away. The first guess, that the request budget had shed it, was wrong. | Refusing at once only when the last beat has run out. |
+
+## Handovers that meet an outage
+
+A ten-minute outage during rebalancing failed 1,952 of 1.24 million reads. Slots had closed for a handover, and could not store their release. A box
+counts on the bucket for its beat's 20 s, so it went on closing slots for that long after the bucket had gone.
+
+Until its release is sent, a slot can go back to serving: no heir can have claimed, and its apps wake as they do after sleeping. Afterwards it cannot,
+since the write may have landed or may yet land. So the aim is to send no release into an outage, and to claim soon after each.
+
+Simulated: 12 boxes, 120 slots and 100 requests a second. Six boxes are drained 2.5 s apart, and the bucket goes away 3 to 15 s after the first. Seeds 9001 to 9060 make 1,600 to 1,700 moves.
+
+| each row adds to the last | slots dark a minute later | of those, released and unclaimed |
+|---|---|---|
+| Before | 890 | 160 |
+| A slot closes only within 200 ms of an acknowledged beat, and asks for one if need be | 282 | 160 |
+| So is its release sent, and it reopens after 2 s without one | 189 | 156 |
+| Edges tell the heir of every release, and not only of those that requests wait for | 61 | 40 |
+
+- The probe is a write because a store can fail writes alone, and a beat because one serves all of a box's slots. It costs a move up to two beats, and its
+  held requests their latency, so it runs only with `ride-out=on`.
+- A fixed 2 s would let a bucket that is only slow prevent a move for ever. Each try gets twice the time of the last.
+- The rest is the floor of this design: a release, a read and a claim. Removing it needs an heir that claims while the owner still serves, and
+  wakes on the owner's word through an edge. That makes edges part of every move, and was not built.
 
 ## What is left
 

@@ -180,6 +180,20 @@ class RequestGateTest {
     }
 
     @Test
+    void tenureThatOpensAgainAfterItsAppsStoppedWakesThem() throws Exception {
+        open(LONG, LONG);
+        assertThat(send("GET", "shop").get().statusCode()).isEqualTo(200);
+        retire().get();
+        assertThat(apps.isBusy(1)).isFalse();
+
+        tenure.open = true;
+
+        assertThat(send("GET", "shop").get().statusCode()).isEqualTo(200);
+        retire().get();
+        assertThat(apps.isBusy(1)).isFalse();
+    }
+
+    @Test
     void handoverGivesUpOnARequestAtTheDrainTimeout() throws Exception {
         open(LONG, Duration.ofMillis(200));
         var post = send("POST", "shop");

@@ -252,6 +252,9 @@ final class Incarnation {
         @Override
         public void landed(long sequence) {
             vouching.beatLanded(sequence);
+            if (holdings != null) {
+                holdings.beatLanded();
+            }
         }
 
         @Override
@@ -284,6 +287,11 @@ final class Incarnation {
             return lease.isRunning()
                     && !lease.runsOnBeats()
                     && beatWriter.allowsUntil().isBefore(context.now());
+        }
+
+        @Override
+        public void beatSoon() {
+            beatWriter.beatSoon();
         }
 
         @Override

@@ -3,10 +3,12 @@ package lamplighter.protocol.ownership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.budget.Job;
 import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.placement.Fitness;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * serving --a reason, and its turn--> awaiting a quiet moment --it comes--> (the holding retires)
  *    ^------ the reason has gone, or the slot is too busy for a move that may cut nothing ------+
  * </pre>
+ *
+ * With ride-out it also waits for the {@link WriteProbe}, and backs out if that takes long.
  */
 final class Handover {
     /** @param urgent whether requests that outlast the drain timeout may be cut for it */
@@ -35,7 +39,7 @@ final class Handover {
 
     private final OwnershipContext ownership;
     private final Context context;
-    private final Tenure tenure;
+    private final Holding holding;
     private final Consumer<String> retire;
     private Supplier<@Nullable Reason> why = () -> null;
     private boolean ordered;
@@ -45,12 +49,15 @@ final class Handover {
     private @Nullable Reason sentAwayFor;
     private @Nullable Reason awaited;
     private long wait;
+    private boolean quiet;
+    private boolean backedOut;
+    private Duration patience = BucketHealth.OUTAGE;
     private LocalTick busyUntil = LocalTick.LONG_AGO;
 
-    Handover(OwnershipContext ownership, Tenure tenure, Consumer<String> retire) {
+    Handover(OwnershipContext ownership, Holding holding, Consumer<String> retire) {
         this.ownership = ownership;
         this.context = ownership.context();
-        this.tenure = tenure;
+        this.holding = holding;
         this.retire = retire;
     }
 
@@ -62,7 +69,7 @@ final class Handover {
     void request(Supplier<@Nullable Reason> reason, boolean touched) {
         why = reason;
         byOperator |= touched;
-        if (tenure.isOpen() && queued == null && !hasTurn && due() != null) {
+        if (holding.isOpen() && queued == null && !hasTurn && due() != null) {
             queued = ownership.budget().enqueue(Priority.RELEASE, context.now(), _ -> {
                 leaveQueue();
                 hasTurn = true;
@@ -80,7 +87,7 @@ final class Handover {
 
     /** @param isOrdered whether the binding carries an operator's order, which needs no turn */
     void review(boolean isOrdered) {
-        if (!tenure.isOpen()) {
+        if (!holding.isOpen()) {
             return;
         }
         ordered = isOrdered;
@@ -88,34 +95,71 @@ final class Handover {
         Reason reason = current();
         if (reason == null) {
             hasTurn = false;
-            if (awaited != null) {
-                awaited = null;
+            cancelWait();
+        } else if (quiet || !ownership.apps().isBusy(holding.slot())) {
+            if (ownership.writeProbe().passes(holding)) {
                 wait++;
-                ownership.apps().cancelQuiet(tenure);
+                retire.accept(reason.text());
             }
-        } else if (!ownership.apps().isBusy(tenure.slot())) {
-            retire.accept(reason.text());
-        } else if (awaited == null || awaited.urgent() != reason.urgent()) {
-            awaited = reason;
-            long thisWait = ++wait;
-            ownership
-                    .apps()
-                    .awaitQuiet(
-                            tenure,
-                            reason.urgent(),
-                            quiet -> context.scheduler().execute(() -> {
-                                if (thisWait == wait && tenure.isOpen()) {
-                                    waited(quiet);
-                                }
-                            }));
+        } else if ((awaited == null || awaited.urgent() != reason.urgent())
+                && (!backedOut || ownership.writeProbe().passes(holding))) {
+            awaitQuiet(reason);
+        }
+    }
+
+    /**
+     * Requests are held for a step that needs the bucket. If it takes long, the slot serves again until a beat lands. Each
+     * try gets twice the time of the last, so that a bucket which is only slow cannot prevent the move.
+     */
+    void backOutIfStalled(BooleanSupplier stalled, Runnable serveAgain) {
+        if (!ownership.roster().settings().rideOut()) {
+            return;
+        }
+        long thisWait = wait;
+        context.after(patience, () -> {
+            if (thisWait == wait && stalled.getAsBoolean()) {
+                context.report(
+                        Event.HANDOVER_PUT_OFF,
+                        "serving slot %d until the bucket takes writes again".formatted(holding.slot()));
+                patience = patience.multipliedBy(2);
+                backedOut = true;
+                cancelWait();
+                serveAgain.run();
+            }
+        });
+    }
+
+    private void awaitQuiet(Reason reason) {
+        awaited = reason;
+        backedOut = false;
+        long thisWait = ++wait;
+        ownership
+                .apps()
+                .awaitQuiet(
+                        holding,
+                        reason.urgent(),
+                        found -> context.scheduler().execute(() -> {
+                            if (thisWait == wait && holding.isOpen()) {
+                                waited(found);
+                            }
+                        }));
+    }
+
+    private void cancelWait() {
+        quiet = false;
+        if (awaited != null) {
+            awaited = null;
+            wait++;
+            ownership.apps().cancelQuiet(holding);
         }
     }
 
     /** Has the roster name a box that is not among these, for as long as the reason stands. */
     void sendAway(Set<String> tried, Supplier<@Nullable String> reason) {
-        ownership.heirRequests().add(tenure.slot(), () -> {
+        ownership.heirRequests().add(holding.slot(), () -> {
             String text = reason.get();
-            Member heir = text != null && tenure.isOpen() && ownership.shouldHold(tenure.slot()) ? other(tried) : null;
+            Member heir =
+                    text != null && holding.isOpen() && ownership.shouldHold(holding.slot()) ? other(tried) : null;
             if (text != null && heir != null) {
                 sentAwayFor = new Reason(text, true);
             } else if (text == null) {
@@ -138,24 +182,23 @@ final class Handover {
         return sentAwayFor != null ? sentAwayFor : context.now().isBefore(busyUntil) ? null : named;
     }
 
-    private void waited(boolean quiet) {
+    private void waited(boolean found) {
         Reason reason = current();
-        if (reason != null && quiet) {
-            retire.accept(reason.text());
-            return;
-        }
-        if (reason != null && !reason.urgent()) {
+        quiet = found;
+        if (found) {
+            backOutIfStalled(holding::isOpen, holding::proceed);
+        } else if (reason != null && !reason.urgent()) {
             context.report(
-                    Event.REBALANCING, "keeping slot %d: a move would cut its requests".formatted(tenure.slot()));
+                    Event.REBALANCING, "keeping slot %d: a move would cut its requests".formatted(holding.slot()));
             busyUntil = context.now().plus(BUSY_FOR);
             context.at(busyUntil, () -> request(why, false));
-            ownership.heirRequests().add(tenure.slot(), this::selfIfStillRebalanced);
+            ownership.heirRequests().add(holding.slot(), this::selfIfStillRebalanced);
         }
         review(ordered);
     }
 
     private @Nullable Member selfIfStillRebalanced() {
-        return tenure.isOpen() && !ordered && Reason.REBALANCING.equals(why.get())
+        return holding.isOpen() && !ordered && Reason.REBALANCING.equals(why.get())
                 ? ownership.roster().member(ownership.self().number())
                 : null;
     }

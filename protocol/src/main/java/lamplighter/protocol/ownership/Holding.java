@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * OPEN --handover--> RETIRING --apps stopped--> STOPPED --commits saved--> RELEASING --settled--> OVER
+ *   ^------- with ride-out, the bucket stops answering -------+
  *   any phase --the binding is another's, or is damaged, or the incarnation ends--> OVER
  * </pre>
  *
- * No transition leads back, so a generation whose release was sent is never served again. One call is under way at a
+ * Nothing leads back from RELEASING, so a generation whose release was sent is never served again. One call is under way at a
  * time, each write conditional on the last, so an earlier commit never lands after a later one.
  */
 public final class Holding implements Tenure {
@@ -190,7 +191,8 @@ public final class Holding implements Tenure {
         } else if (!restartsDone.isEmpty() && isOpen() && ownership.leaseRunning()) {
             confirmRestarts();
         } else if (commits.isEmpty()) {
-            if (phase.compareTo(Phase.STOPPED) >= 0) {
+            if (phase == Phase.RELEASING
+                    || (phase == Phase.STOPPED && ownership.writeProbe().passes(this))) {
                 ownership.budget().overdraw(Priority.RELEASE, 0, this::release); // The handover has paid.
             }
         } else if (context.now().isBefore(commits.readyAt())) {
@@ -214,7 +216,7 @@ public final class Holding implements Tenure {
         reason = "box %s handed it over: %s".formatted(ownership.self().box(), cause);
         handover.leaveQueue();
         hurryIfClosed();
-        ownership.closed(this);
+        ownership.admissionChanged(this);
         ownership
                 .apps()
                 .retire(
@@ -222,9 +224,18 @@ public final class Holding implements Tenure {
                         () -> context.scheduler().execute(() -> {
                             if (phase == Phase.RETIRING) {
                                 phase = Phase.STOPPED;
+                                handover.backOutIfStalled(() -> phase == Phase.STOPPED, this::reopen);
                                 proceed();
                             }
                         }));
+    }
+
+    /** No release has been sent, so no heir can have claimed. The apps wake again as they do after sleeping. */
+    private void reopen() {
+        phase = Phase.OPEN;
+        restartsBegun.clear(); // Closing dropped those that were waiting for a quiet moment.
+        ownership.admissionChanged(this);
+        proceed();
     }
 
     private void restart(String app, String request) {
@@ -365,7 +376,7 @@ public final class Holding implements Tenure {
                             .formatted(slot(), generation()));
             abandon();
             handover.leaveQueue();
-            ownership.closed(this);
+            ownership.admissionChanged(this);
             ownership.follower().poll();
             ownership.apps().kill(this, () -> context.scheduler().execute(() -> ownership.over(this)));
         }

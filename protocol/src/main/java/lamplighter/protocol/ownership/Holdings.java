@@ -32,7 +32,9 @@ public final class Holdings {
 
         boolean isRidingOut();
 
-        /** The slot was claimed, closed or given up. */
+        void beatSoon();
+
+        /** The slot was claimed, closed, reopened or given up. */
         void changed(int slot);
     }
 
@@ -55,6 +57,7 @@ public final class Holdings {
     private final CommitConfirmer commitConfirmer;
     private final Preparation preparation;
     private final HeirRequests heirRequests;
+    private final WriteProbe writeProbe;
     private final OwnershipContext ownership = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private final ConcurrentMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
@@ -83,6 +86,7 @@ public final class Holdings {
         commitConfirmer = new CommitConfirmer(budget.as(Priority.COMMIT), follower);
         preparation = new Preparation(context, apps);
         heirRequests = new HeirRequests(context, follower);
+        writeProbe = new WriteProbe(context, follower, host::beatSoon);
     }
 
     /** Any thread may ask. */
@@ -195,6 +199,10 @@ public final class Holdings {
     public void resume() {
         budget.wake();
         held.values().forEach(Holding::proceed);
+    }
+
+    public void beatLanded() {
+        writeProbe.beatLanded();
     }
 
     public void wanted(int slot) {
@@ -316,6 +324,11 @@ public final class Holdings {
         }
 
         @Override
+        public WriteProbe writeProbe() {
+            return writeProbe;
+        }
+
+        @Override
         public boolean leaseRunning() {
             return host.leaseRunning();
         }
@@ -335,7 +348,7 @@ public final class Holdings {
         }
 
         @Override
-        public void closed(Holding holding) {
+        public void admissionChanged(Holding holding) {
             host.changed(holding.slot());
         }
 

@@ -30,6 +30,8 @@ interface OwnershipContext {
 
     HeirRequests heirRequests();
 
+    WriteProbe writeProbe();
+
     boolean leaseRunning();
 
     /** Whether the box serves on its witnesses alone, its last beat having run out: it has no bucket to save commits in. */
@@ -38,8 +40,8 @@ interface OwnershipContext {
     /** Whether this box is the slot's heir or may stand in for it, and is taking slots. */
     boolean shouldHold(int slot);
 
-    /** The holding has stopped admitting requests. */
-    void closed(Holding holding);
+    /** The holding has stopped admitting requests, or admits them again. */
+    void admissionChanged(Holding holding);
 
     /** The holding's apps have stopped, and the slot is no longer this box's. */
     void over(Holding holding);

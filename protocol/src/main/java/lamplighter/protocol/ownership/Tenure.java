@@ -20,7 +20,7 @@ public interface Tenure {
 
     long generation();
 
-    /** Whether it still admits requests. It stops for good before {@link Apps#retire} or {@link Apps#kill}. */
+    /** Whether it admits requests. It stops before {@link Apps#kill}, for good, and for as long as {@link Apps#retire} takes. */
     boolean isOpen();
 
     /** The boxes that gave the slot away because the app did not start there, since it last started anywhere. */

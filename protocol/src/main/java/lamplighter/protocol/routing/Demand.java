@@ -51,10 +51,15 @@ final class Demand {
         wants.forEach((slot, want) -> tell(slot, want, roster, now));
     }
 
-    /** The slot's route has changed. If it was released, its heir must hear of that at once. */
+    /**
+     * The slot's route has changed. If it was released, its heir must hear of that at once. With ride-out that holds even if
+     * nobody has asked for it, since an outage that begins before the claim leaves it dark.
+     */
     void passOn(int slot, Roster roster) {
         LocalTick now = context.now();
-        if (fresh.remove(slot)) {
+        Routes.Route route = routes.get(slot);
+        boolean released = route != null && route.state() == Routes.State.RELEASED;
+        if (fresh.remove(slot) || (released && roster.settings().rideOut())) {
             wants.computeIfAbsent(slot, _ -> new Want()).asked = now;
         }
         Want want = wants.get(slot);

@@ -53,12 +53,13 @@ final class Routes {
             dropped.remove(held.slot());
             Route known = routes.get(held.slot());
             State state = held.leaving() ? State.LEAVING : State.HELD;
-            // Words from two boxes can arrive in either order.
+            // Words from two boxes can arrive in either order. One box's are in order, and it may reopen a slot.
             boolean newer = known == null || held.generation() > known.generation();
             if (newer
                     || (known != null
                             && known.session().equals(session)
-                            && known.state().compareTo(state) < 0)) {
+                            && known.hasHolder()
+                            && known.state() != state)) {
                 slots.add(held.slot());
                 put(held.slot(), new Route(session, held.generation(), held.catalog(), state, now));
             }

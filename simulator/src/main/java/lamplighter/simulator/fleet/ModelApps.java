@@ -50,6 +50,7 @@ public final class ModelApps implements Apps {
     private boolean frozen;
     private long longRequestsUntil;
     private long startsFailUntil;
+    private @Nullable Duration nextStopTakes;
     private final List<String> prepared = new ArrayList<>();
     private final List<Runnable> unheard = new ArrayList<>();
     private long guardHearsFrom;
@@ -122,6 +123,11 @@ public final class ModelApps implements Apps {
         startsFailUntil = timeline.now() + period.toNanos();
     }
 
+    /** The next handover's apps take that long to stop, and commit nothing meanwhile. */
+    public void stopSlowly(Duration length) {
+        nextStopTakes = length;
+    }
+
     /** The apps that were prepared here, in order. */
     public List<String> prepared() {
         return List.copyOf(prepared);
@@ -172,7 +178,10 @@ public final class ModelApps implements Apps {
             return;
         }
         apps.whenIdle.add(() -> {
-            if (areReal() && random.nextBoolean() && !apps.lastUsed.isEmpty()) {
+            if (nextStopTakes != null) {
+                agent.process().after(nextStopTakes, () -> kill(tenure, done));
+                nextStopTakes = null;
+            } else if (areReal() && random.nextBoolean() && !apps.lastUsed.isEmpty()) {
                 commit(tenure, apps.lastUsed.keySet().iterator().next(), _ -> kill(tenure, done));
             } else {
                 kill(tenure, done);
