@@ -6,6 +6,7 @@ import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether the box may serve at this instant (rule 7).
@@ -51,7 +52,9 @@ public final class Lease {
     private LocalTick runsUntil = LocalTick.LONG_AGO;
 
     private boolean serving;
-    private boolean confirming;
+    /** While the roster is being read: until when serving has been allowed, without a break since that read began. */
+    private @Nullable LocalTick confirmingUntil;
+
     private Scheduler.Timer expiry = Scheduler.Timer.NONE;
 
     public Lease(Context context, Holder holder) {
@@ -103,21 +106,29 @@ public final class Lease {
     }
 
     private void confirm() {
-        LocalTick allowedBeforeRead = allowed;
-        if (confirming || !context.now().isBefore(allowedBeforeRead)) {
-            return;
+        if (confirmingUntil == null && context.now().isBefore(allowed)) {
+            confirmingUntil = allowed;
+            holder.confirmMembership(this::rosterRead);
+        } else if (isUnbroken()) {
+            confirmingUntil = allowed;
         }
-        confirming = true;
-        holder.confirmMembership(() -> {
-            confirming = false;
-            if (context.now().isBefore(allowedBeforeRead.orEarlier(allowed))) {
-                runsUntil = allowed;
-                serveUntil(allowed);
-                holder.confirmed();
-            } else {
-                confirm();
-            }
-        });
+    }
+
+    private void rosterRead() {
+        boolean unbroken = isUnbroken();
+        confirmingUntil = null;
+        if (unbroken) {
+            runsUntil = allowed;
+            serveUntil(allowed);
+            holder.confirmed();
+        } else {
+            confirm();
+        }
+    }
+
+    /** Nobody can have sealed the box during such a read, though it may take longer than any one vouch lasts. */
+    private boolean isUnbroken() {
+        return confirmingUntil != null && context.now().isBefore(confirmingUntil);
     }
 
     private void serveUntil(LocalTick deadline) {
