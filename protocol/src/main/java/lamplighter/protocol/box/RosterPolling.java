@@ -86,7 +86,11 @@ final class RosterPolling {
             case FIRST_ADMISSION -> isHeldBack() ? Timings.LONGEST_POLL : eager;
             case CHANGE -> throttling ? Timings.MARK_LATE : Spans.min(eager, timings.rosterPoll());
             // Until slots are first placed, edges may not be there yet to hint, and no app is committing.
-            case NOTHING -> follower.roster().isUnplaced() && !throttling ? close : timings.rosterPoll();
+            // The read itself is part of the usual period.
+            case NOTHING ->
+                follower.roster().isUnplaced() && !throttling
+                        ? close
+                        : Spans.max(close, timings.rosterPoll().minus(context.bucketHealth().latency()));
         };
     }
 
