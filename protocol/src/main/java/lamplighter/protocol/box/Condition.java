@@ -29,8 +29,9 @@ final class Condition {
     /**
      * @param complaint why the box cannot serve, or null
      * @param unreachedBy the edges that cannot reach it, if it is to blame for that
+     * @param behind whether its claims will be late
      */
-    BoxState state(boolean draining, @Nullable String complaint, Set<String> unreachedBy) {
+    BoxState state(boolean draining, @Nullable String complaint, Set<String> unreachedBy, boolean behind) {
         if (reported == BoxState.UNREACHABLE && unreachedBy.isEmpty()) {
             // A path that comes and goes must not have slots moved to and fro.
             relapses = context.elapsed(reachedAgainAt, RELAPSE_WITHIN) ? 0 : relapses + 1;
@@ -45,6 +46,8 @@ final class Condition {
             return now(BoxState.UNREACHABLE, "requests from " + String.join(", ", unreachedBy) + " do not reach it");
         } else if (context.now().isBefore(probationEnds)) {
             return now(BoxState.PROBATION, "it has kept crashing, or was cut off, and earns no apps for a while");
+        } else if (behind) {
+            return now(BoxState.PROBATION, "its calls to the bucket are too slow for the slots that it has to claim");
         }
         return now(BoxState.SERVING, "nothing is wrong with it");
     }

@@ -239,7 +239,11 @@ final class Incarnation {
             return composer.compose(
                     sequence,
                     self,
-                    condition.state(agent.isDraining(), complaint(), edgeSessions.complainants()),
+                    condition.state(
+                            agent.isDraining(),
+                            complaint(),
+                            edgeSessions.complainants(),
+                            holdings != null && holdings.isBehind()),
                     holdings == null ? Beat.Load.NONE : holdings.load(),
                     vouching.beatSent());
         }

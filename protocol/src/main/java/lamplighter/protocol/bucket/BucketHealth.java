@@ -34,6 +34,11 @@ public final class BucketHealth {
     private static final double STRAY_REFUSALS = 0.4;
 
     private double latencyNanos = 50e6;
+    private Duration lastLatency = Duration.ZERO;
+    /** Of the answers since the last that came in less time than an outage. */
+    private @Nullable LocalTick firstLateAnswer;
+
+    private boolean lagging;
     private double throttledShare;
     private double lastingThrottledShare;
     private LocalTick throttledAt = LocalTick.LONG_AGO;
@@ -59,8 +64,17 @@ public final class BucketHealth {
         heard(access, now);
         answeredAt = now;
         lastingThrottledShare -= LASTING_WEIGHT * lastingThrottledShare;
+        lastLatency = now.since(sent);
         latencyNanos +=
-                WEIGHT_OF_NEWEST * (Spans.min(now.since(sent), LONGEST_SAMPLE).toNanos() - latencyNanos);
+                WEIGHT_OF_NEWEST * (Spans.min(lastLatency, LONGEST_SAMPLE).toNanos() - latencyNanos);
+        if (lastLatency.compareTo(OUTAGE) < 0) {
+            firstLateAnswer = null;
+            lagging = false;
+        } else if (firstLateAnswer == null) {
+            firstLateAnswer = now;
+        } else {
+            lagging |= !sent.isBefore(firstLateAnswer);
+        }
         throttledShare -= WEIGHT_OF_NEWEST * throttledShare;
         lastFailure = null;
     }
@@ -106,6 +120,11 @@ public final class BucketHealth {
     /** About what share of the latest attempts had to be repeated, for whatever reason. */
     public double failingShare() {
         return failingShare;
+    }
+
+    /** About what share of the latest calls was refused, once commits had given back what they could. */
+    public double throttledShare() {
+        return throttledShare;
     }
 
     public Borrowing borrowing() {
@@ -154,8 +173,14 @@ public final class BucketHealth {
         return throttling(now) || isSlow();
     }
 
+    /** One stall raises the average for many calls. A brown-out slows every call, so one prompt answer rules it out. */
     public boolean isSlow() {
-        return latency().compareTo(SLOW) > 0;
+        return Spans.min(latency(), lastLatency).compareTo(SLOW) > 0;
+    }
+
+    /** Whether call after call takes as long as an outage. Calls that waited out one stall together count once. */
+    public boolean isLagging() {
+        return lagging;
     }
 
     /** Whether it has been refusing most calls. What room there is then belongs to the beats. */

@@ -24,11 +24,15 @@ import lamplighter.protocol.time.Spans;
  * commits, housekeeping   whatever is idle, given back at the first throttle ({@link lamplighter.protocol.bucket.Borrowing})
  * </pre>
  *
- * A strained bucket is taken to be in a brown-out, and the spare rate is then what a brown-out leaves.
+ * A prompt bucket is asked for the share of the spare rate that it has been accepting. A slow one is taken to be in a
+ * brown-out, and the spare rate is then what a brown-out leaves.
  */
 public final class Budget {
     /** Of a brown-out's spare rate, while the bucket refuses most calls. The rest belongs to the beats. */
     private static final double WHILE_CHOKED = 0.2;
+
+    /** Of the spare rate. A prompt bucket may be refusing only the fleet's own burst. */
+    private static final double LEAST_WHILE_PROMPT = 1 / 3.0;
 
     /** Of the spare rate, for one node that borrows. */
     private static final double MOST_BORROWED = 0.9;
@@ -118,27 +122,26 @@ public final class Budget {
         };
     }
 
-    /** Retries put some boxes behind the rest. If all are behind, a throttle soon says so. */
+    /** Retries put some boxes behind the rest. If all are behind, a throttle soon says so, and a brown-out has no room. */
     private boolean isLastToFinish() {
-        return fleetBacklog() == 0 && claimShare < 1 / CATCHING_UP && !health.throttledLately(context.now());
+        boolean full = health.isSlow() && health.throttledLately(context.now());
+        return fleetBacklog() == 0 && claimShare < 1 / CATCHING_UP && !full;
     }
 
     private double spareRate() {
         Timings fleet = timings.get();
-        LocalTick now = context.now();
-        boolean throttled = health.throttling(now) && health.throttledLately(now);
-        if (!throttled && !health.isSlow()) {
-            return fleet.spareRate();
+        if (health.choked() && health.lastFailure() != null) {
+            return brownOutRate(fleet) * WHILE_CHOKED;
         }
+        return health.isSlow()
+                ? brownOutRate(fleet)
+                : fleet.spareRate() * Math.max(LEAST_WHILE_PROMPT, 1 - health.throttledShare());
+    }
+
+    private double brownOutRate(Timings fleet) {
         // The deaths of an outage must be known soon after it, so the fleet is then polling closely, and listing too.
         boolean polling = !context.elapsed(health.returnedAt(), Deadlines.KNOWN_AFTER_OUTAGE);
-        double rate = fleet.brownOutRate(polling ? fleet.closePoll().dividedBy(2) : fleet.rosterPoll());
-        if (health.choked() && health.lastFailure() != null) {
-            return rate * WHILE_CHOKED;
-        }
-        // A prompt bucket may be refusing only the fleet's own burst, and a brown-out leaves a large fleet almost
-        // nothing.
-        return health.isSlow() || polling ? rate : Math.max(rate, fleet.spareRate() / 3);
+        return fleet.brownOutRate(polling ? fleet.closePoll().dividedBy(2) : fleet.rosterPoll());
     }
 
     private double fairShare() {

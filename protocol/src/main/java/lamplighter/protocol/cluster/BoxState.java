@@ -5,7 +5,7 @@ import java.util.Locale;
 /** What an incarnation says of its fitness, or what has been decided about it. */
 public enum BoxState {
     SERVING(0),
-    /** It has crashed again and again, and earns no slots until it has stayed up. */
+    /** It keeps crashing, was cut off, or is slow to claim. It earns no slots, and those that it has get standbys. */
     PROBATION(1),
     /** Its health command fails, or it cannot claim what it is given. */
     UNWELL(2),

@@ -12,6 +12,7 @@ import lamplighter.protocol.budget.Job;
 import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.InitialBindings;
 import lamplighter.protocol.roster.Member;
@@ -43,6 +44,9 @@ final class Claim {
     /** What the heir expects is only its own view: under a throttle it can be minutes, while the owner releases at once. */
     private static final Duration LONGEST_FIRST_WAIT = Duration.ofSeconds(6);
 
+    /** A standby leaves a new slot to its first heir until it is this old. The rest of the deadline is for the standby. */
+    private static final Duration FIRST_HEIRS_TIME = Deadlines.REBOUND.dividedBy(3);
+
     private final OwnershipContext ownership;
     private final Context context;
     private final int slot;
@@ -55,6 +59,7 @@ final class Claim {
     private Duration wait = FIRST_WAIT;
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
     private boolean wantedMeanwhile;
+    private boolean leftToFirstHeir;
     private long claimed = -1;
 
     /** @param over is given the holding, or null if the claim was given up */
@@ -163,8 +168,11 @@ final class Claim {
                     job); // It landed, and an operator has amended it.
         } else if (found == null || binding == null || !ownership.shouldHold(slot)) {
             finish(null, job);
-        } else if (binding.generation() == 0 && heir != null && isFirstStandby()) {
-            block(heir.asOwner(), binding, found.tag(), epoch); // Nothing has gone dark, and the heir may only be late.
+        } else if (binding.generation() == 0 && heir != null && isFirstStandby() && !leftToFirstHeir) {
+            leftToFirstHeir = true; // Nothing has gone dark, and the heir may only be late.
+            block(heir.asOwner(), binding, found.tag(), epoch);
+            Duration left = FIRST_HEIRS_TIME.minus(Spans.max(Duration.ZERO, found.now().since(binding.since())));
+            retry = context.after(Spans.max(Duration.ZERO, left), this::queue);
             job.end();
         } else if (owner == null
                 || owner.equals(ownership.self())

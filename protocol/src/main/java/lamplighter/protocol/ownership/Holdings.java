@@ -105,8 +105,16 @@ public final class Holdings {
 
     /** Whether nothing is being claimed here, and the rest of the fleet is about done too. */
     public boolean isSettled() {
-        return claims.values().stream().allMatch(claim -> claim.requestsLeft() == 0)
-                && budget.fleetNeeds().compareTo(Duration.ofSeconds(1)) <= 0;
+        return !isClaiming() && budget.fleetNeeds().compareTo(Duration.ofSeconds(1)) <= 0;
+    }
+
+    /** Whether it has claims to make over a path to the bucket that is too slow for them to be on time. */
+    public boolean isBehind() {
+        return context.bucketHealth().isLagging() && isClaiming();
+    }
+
+    private boolean isClaiming() {
+        return claims.values().stream().anyMatch(claim -> claim.requestsLeft() > 0);
     }
 
     /** Whether the bucket has long been giving no answer about a slot. */

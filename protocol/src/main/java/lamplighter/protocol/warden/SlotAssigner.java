@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.detection.BeatScanner;
@@ -73,7 +74,10 @@ final class SlotAssigner {
         if (sealsComeFirst || health.choked() || !context.elapsed(standbysChangedAt, Timings.BACKUPS_LISTING)) {
             return new int[0];
         }
-        int[] changes = Standbys.changes(next, Fitness.of(next, table::isOverdue), table::isSuspect, table::isOverdue);
+        // If this warden's calls lag too, the fault is the bucket's, and a standby would be no quicker.
+        Predicate<Member> doubted = member -> member.state() == BoxState.PROBATION && !health.isLagging();
+        int[] changes = Standbys.changes(
+                next, Fitness.of(next, table::isOverdue), doubted.or(table::isSuspect), doubted.or(table::isOverdue));
         standbysChangedAt = changes.length == 0 ? standbysChangedAt : context.now();
         return changes;
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
@@ -78,9 +79,10 @@ final class ReboundIn60 extends Checker {
                     && !history.roster().drained().contains(box.name())
                     && lastDrained.getOrDefault(box.name(), 0L) <= overdue) {
                 long since = Math.max(changedAt[slot], owner == null ? 0 : owner.silentSince());
-                missed.accept(
-                        broken("slot %d, last held by %s, has been an orphan for %s s, though %s could have taken it"
-                                .formatted(slot, owner, seconds(now() - since), box)));
+                Member heir = history.roster().heir(slot);
+                missed.accept(broken(
+                        "slot %d, last held by %s, has been an orphan for %s s, though %s could have taken it; its heir is %s"
+                                .formatted(slot, owner, seconds(now() - since), box, heir == null ? "gone" : heir.box())));
                 return;
             }
         }

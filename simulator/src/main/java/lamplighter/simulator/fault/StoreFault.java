@@ -10,6 +10,8 @@ public enum StoreFault implements Fault {
     OUTAGE,
     /** Short outages with short spells of work between them. */
     FLAPPING,
+    /** Requests wait a few seconds, and then all reach the throttle together. */
+    STORE_STALL,
     /** 500 ms more, and a third of the capacity. */
     BROWN_OUT,
     /** Throttling to about what the beats need, or far less. */
@@ -26,6 +28,7 @@ public enum StoreFault implements Fault {
         switch (this) {
             case OUTAGE -> store.goAway(schedule.faultLength(0.5, 120), random.nextBoolean());
             case FLAPPING -> flap(schedule, random.between(2, 10));
+            case STORE_STALL -> store.pause(schedule.faultLength(0.5, 8));
             case BROWN_OUT -> {
                 Duration faultLength = schedule.faultLength(5, 150);
                 store.slow(Duration.ofMillis(500), faultLength);

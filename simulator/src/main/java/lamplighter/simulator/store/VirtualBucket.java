@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class VirtualBucket implements Bucket {
     private static final long TIMEOUT = 10 * SECOND;
+    /** A store that was paused reads the requests that waited within this long, in any order. */
+    private static final long BACKLOG_TAKES = SECOND / 5;
+
     private static final int BYTES_PER_LIST_ENTRY = 215;
     private static final Failure TIMED_OUT = new Failure(Failure.Kind.UNAVAILABLE, "no reply within 10 s");
     private static final Failure NO_CONNECTION = new Failure(Failure.Kind.UNAVAILABLE, "connection refused");
@@ -117,6 +120,10 @@ final class VirtualBucket implements Bucket {
         }
 
         private void arrive() {
+            if (store.pauseLeft() > 0) {
+                proceedAfter(store.pauseLeft() + random.nextLong(BACKLOG_TAKES), this::arrive);
+                return;
+            }
             if (store.isAway()) {
                 if (store.isAwaySilently()) {
                     timeOut();

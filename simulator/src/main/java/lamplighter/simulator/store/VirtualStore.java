@@ -38,6 +38,7 @@ public final class VirtualStore {
     private long filledAt;
     private long extraLatency;
     private long awayUntil;
+    private long pausedUntil;
     private long uselessUntil;
     private boolean awaySilently;
 
@@ -64,6 +65,12 @@ public final class VirtualStore {
     public void goAway(Duration length, boolean silently) {
         awayUntil = Math.max(awayUntil, world.now() + length.toNanos());
         awaySilently = silently;
+        uselessFor(length);
+    }
+
+    /** Requests wait, as in its sockets, and all reach the throttle together when it runs again. */
+    public void pause(Duration length) {
+        pausedUntil = Math.max(pausedUntil, world.now() + length.toNanos());
         uselessFor(length);
     }
 
@@ -108,6 +115,10 @@ public final class VirtualStore {
 
     boolean isAway() {
         return world.now() < awayUntil;
+    }
+
+    long pauseLeft() {
+        return Math.max(0, pausedUntil - world.now());
     }
 
     boolean isAwaySilently() {
