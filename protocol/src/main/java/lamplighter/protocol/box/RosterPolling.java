@@ -90,7 +90,10 @@ final class RosterPolling {
             case NOTHING ->
                 follower.roster().isUnplaced() && !throttling
                         ? close
-                        : Spans.max(close, timings.rosterPoll().minus(context.bucketHealth().latency()));
+                        : Spans.max(
+                                close,
+                                timings.rosterPoll()
+                                        .minus(context.bucketHealth().latency()));
         };
     }
 

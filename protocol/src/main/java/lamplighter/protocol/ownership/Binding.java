@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -276,6 +278,15 @@ public record Binding(
                 restarts,
                 failures,
                 awaits);
+    }
+
+    /** Whether this is a later version with the same owner and states: that write landed, and an operator amended it. */
+    boolean carriesOn(Binding written) {
+        return sequence > written.sequence
+                && generation == written.generation
+                && Objects.equals(owner, written.owner)
+                && states.keySet().equals(written.states.keySet())
+                && states.keySet().stream().allMatch(app -> Arrays.equals(states.get(app), written.states.get(app)));
     }
 
     Binding committing(Map<String, byte[]> commits, String newWrite) {

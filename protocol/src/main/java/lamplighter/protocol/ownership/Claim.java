@@ -171,7 +171,8 @@ final class Claim {
         } else if (binding.generation() == 0 && heir != null && isFirstStandby() && !leftToFirstHeir) {
             leftToFirstHeir = true; // Nothing has gone dark, and the heir may only be late.
             block(heir.asOwner(), binding, found.tag(), epoch);
-            Duration left = FIRST_HEIRS_TIME.minus(Spans.max(Duration.ZERO, found.now().since(binding.since())));
+            Duration left =
+                    FIRST_HEIRS_TIME.minus(Spans.max(Duration.ZERO, found.now().since(binding.since())));
             retry = context.after(Spans.max(Duration.ZERO, left), this::queue);
             job.end();
         } else if (owner == null

@@ -307,16 +307,26 @@ public final class Holding implements Tenure {
         ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
             job.end();
             switch (outcome) {
-                case ConditionalWrite.Landed landed -> {
-                    ownership.reads().wrote(next);
-                    ownership.commitConfirmer().check(landed, () -> saved(next, landed.tag()));
-                }
+                case ConditionalWrite.Landed landed -> confirm(next, landed);
                 case ConditionalWrite.Lost lost -> {
+                    GetResult.Found found = lost.current();
+                    Binding amended = found == null
+                            ? null
+                            : Binding.decode(slot(), found.body()).orElse(null);
+                    if (found != null && amended != null && amended.carriesOn(next)) {
+                        confirm(amended, new ConditionalWrite.Landed(found.tag(), found.now()));
+                        return;
+                    }
                     commits.putBack(lost.mayHaveLanded());
                     found(lost.current());
                 }
             }
         });
+    }
+
+    private void confirm(Binding stored, ConditionalWrite.Landed landed) {
+        ownership.reads().wrote(stored);
+        ownership.commitConfirmer().check(landed, () -> saved(stored, landed.tag()));
     }
 
     private void saved(Binding next, ETag newTag) {

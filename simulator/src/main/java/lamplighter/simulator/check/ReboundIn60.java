@@ -82,7 +82,8 @@ final class ReboundIn60 extends Checker {
                 Member heir = history.roster().heir(slot);
                 missed.accept(broken(
                         "slot %d, last held by %s, has been an orphan for %s s, though %s could have taken it; its heir is %s"
-                                .formatted(slot, owner, seconds(now() - since), box, heir == null ? "gone" : heir.box())));
+                                .formatted(
+                                        slot, owner, seconds(now() - since), box, heir == null ? "gone" : heir.box())));
                 return;
             }
         }

@@ -24,7 +24,8 @@ class LateClaimsTest extends Incident {
         slow.uplink().slow(seconds(5.5), FOR_GOOD);
         runFor(30);
         long claimed = count(Event.CLAIMED);
-        long orphans = dead.stream().mapToInt(box -> box.agent().wouldServe().size()).sum();
+        long orphans =
+                dead.stream().mapToInt(box -> box.agent().wouldServe().size()).sum();
 
         dead.forEach(Machine::powerOff);
 
@@ -75,7 +76,8 @@ class LateClaimsTest extends Incident {
         List<BoxMachine> site = fleet.boxes().stream()
                 .filter(box -> box.pool().equals("cloud-b"))
                 .toList();
-        long orphans = site.stream().mapToInt(box -> box.agent().wouldServe().size()).sum();
+        long orphans =
+                site.stream().mapToInt(box -> box.agent().wouldServe().size()).sum();
         site.forEach(Machine::powerOff);
         runUntil(() -> count(Event.CLAIMED) > claimed + orphans / 2);
 
