@@ -10,6 +10,7 @@ import lamplighter.protocol.time.Spans;
  * <p>An overloaded edge or network makes every box look silent. Pings, handshakes and moves would then add to the load
  * that caused them. So the edge grows more patient as its usual round trip grows. A dead box gives no round trips, and so
  * does not slow the search for it. While answers are very slow, the edge cannot tell who is at fault, and accuses nobody.
+ * That hides a box that really is cut off, so it must not long outlast its cause (journal/reachability.md).
  */
 final class ProbePacer {
     /** A box is pinged no sooner than this many ticks after its last sign of life. */
@@ -29,10 +30,15 @@ final class ProbePacer {
     private static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
     private static final Duration SLOW_DIAL = Duration.ofSeconds(1);
     private static final double MOST_SLOW_DIALS = 0.1;
-    private static final Duration STRAIN_REMEMBERED = Duration.ofSeconds(10);
+    /** The longer the edge was slow, the more sound boxes have timed out, and the longer they take to be tried again. */
+    private static final int MEMORY_PER_STRAIN = 2;
+
+    private static final Duration LONGEST_MEMORY = Duration.ofSeconds(10);
 
     private double roundTripNanos;
     private double slowDialShare;
+    private LocalTick lastSlowDial = LocalTick.LONG_AGO;
+    private LocalTick strainedSince = LocalTick.LONG_AGO;
     private LocalTick strainedUntil = LocalTick.LONG_AGO;
     private int pingEvery = PING_EVERY;
     private int trials;
@@ -41,17 +47,28 @@ final class ProbePacer {
         roundTripNanos +=
                 WEIGHT_OF_NEWEST * (Spans.min(roundTrip, LONGEST_SAMPLE).toNanos() - roundTripNanos);
         if (Math.min(roundTripNanos, (double) roundTrip.toNanos()) > SLOW_ROUND_TRIP.toNanos()) {
-            strainedUntil = now.plus(STRAIN_REMEMBERED);
+            strain(Spans.min(roundTrip, LONGEST_SAMPLE), now);
         }
     }
 
     /** A new connection has worked. Handshakes feel a shortage of CPU long before pings do. */
     void dialled(Duration took, LocalTick now) {
         boolean slow = took.compareTo(SLOW_DIAL) > 0;
+        if (lastSlowDial.plus(LONGEST_MEMORY).isBefore(now)) {
+            slowDialShare = 0; // Dials are rare, so the average alone would keep a cold start for hours.
+        }
+        lastSlowDial = slow ? now : lastSlowDial;
         slowDialShare += WEIGHT_OF_NEWEST * ((slow ? 1 : 0) - slowDialShare);
         if (slow && slowDialShare > MOST_SLOW_DIALS) {
-            strainedUntil = now.plus(STRAIN_REMEMBERED);
+            strain(took, now);
         }
+    }
+
+    private void strain(Duration took, LocalTick now) {
+        LocalTick began = now.minus(took);
+        strainedSince = isStrained(began) ? strainedSince.orEarlier(began) : began;
+        Duration memory = Spans.min(LONGEST_MEMORY, now.since(strainedSince).multipliedBy(MEMORY_PER_STRAIN));
+        strainedUntil = strainedUntil.orLater(now.plus(memory));
     }
 
     boolean isStrained(LocalTick now) {

@@ -147,6 +147,19 @@ class PartialLossTest extends Incident {
     }
 
     @Test
+    void aMomentOfSlownessDoesNotHideABoxThatIsCutOffAfterIt() {
+        open(60, 3, 300, Settings.DEFAULT);
+        var _ = new Traffic(fleet, 300, 600, 0.5, 0, (_, _, _) -> {});
+        runFor(2);
+        fleet.edges().forEach(edge -> edge.slowLinks(seconds(0.3), seconds(0.3), seconds(1)));
+        runFor(2);
+        BoxMachine box = owner();
+        lose(Loss.BOTH_WAYS, fleet.edges(), List.of(box));
+
+        assertThat(runUntil(() -> !serves(box))).isLessThan(5);
+    }
+
+    @Test
     void edgesThatStartTogetherAndShakeHandsSlowlyMoveNothing() {
         open(90, 0, 300, Settings.DEFAULT);
         claimsBefore = count(Event.CLAIMED);
