@@ -3,8 +3,8 @@ package lamplighter.box.apps;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
+import static java.util.Objects.requireNonNull;
 
-import io.netty.channel.ConnectTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,11 +17,9 @@ import lamplighter.box.process.Runner;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
-import lamplighter.protocol.time.Scheduler.Timer;
 import lamplighter.protocol.time.Spans;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Upstream;
-import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +40,6 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     static final String APP_FAILED = "app-failed";
 
     private static final System.Logger LOG = System.getLogger("lamplighter.app");
-    private static final Duration RELISTEN_TIMEOUT = Duration.ofSeconds(2);
-
-    /** A start is polled after this share of the time that it has taken so far, which bounds what polling adds. */
-    private static final int POLLS_PER_AGE = 16;
-
-    private static final Duration SHORTEST_POLL = Duration.ofMillis(4);
-    private static final Duration LONGEST_POLL = Duration.ofMillis(100);
 
     private enum State {
         ASLEEP,
@@ -96,7 +87,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     /** Why the box ended the run, if that was the app's fault. */
     private @Nullable String failure;
 
-    private Timer listenDeadline = Timer.NONE;
+    private @Nullable ListenWait listenWait;
 
     private OnDemandApp(Host host, Tenure tenure, String name, Runnable changed) {
         this.host = host;
@@ -177,12 +168,16 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         takeWaiting().forEach(request -> request.refuse(Answers.OVERLOADED, detail));
     }
 
-    private void awaitListening() {
+    private ListenWait awaitListening() {
         state = State.WAKING;
-        listenDeadline.cancel();
-        // Once it has listened, the deadline is kept by the polls, which can tell a refusal from a full queue.
-        if (!hasListened && !lapsed) {
-            listenDeadline = traffic.after(host.startTimeout(), () -> failToListen(host.startTimeout()));
+        listenWait = new ListenWait(host, run, hasListened, this::listens, this::failToListen);
+        listenWait.setLapsed(lapsed);
+        return listenWait;
+    }
+
+    private void cancelListenWait() {
+        if (listenWait != null) {
+            listenWait.cancel();
         }
     }
 
@@ -196,46 +191,11 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         upstream = Upstream.app(Integer.toString(run), address, host.launcher().checkFor(run, address));
         key = host.launcher().keyFor(run);
         hangs = new HangDetector(upstream, key, host.hangTimeout(), traffic, this::hung);
-        poll(upstream, traffic.now());
-    }
-
-    private void poll(Upstream target, LocalTick since) {
-        if (state != State.WAKING || !target.equals(upstream)) {
-            return;
-        }
-        var dial = Sockets.dial(traffic.loop(), target.address());
-        dial.addListener(_ -> {
-            if (dial.isSuccess()) {
-                Sockets.closeNow(dial.getNow());
-            }
-            if (dial.isSuccess() || (hasListened && dial.cause() instanceof ConnectTimeoutException)) {
-                host.launcher().confirmListener(run, isTheRun -> polled(target, since, isTheRun));
-            } else {
-                polled(target, since, false);
-            }
-        });
-    }
-
-    private void polled(Upstream target, LocalTick since, boolean listens) {
-        Duration age = traffic.now().since(since);
-        if (state != State.WAKING || !target.equals(upstream)) {
-            return;
-        }
-        if (listens) {
-            listens();
-        } else if (lapsed) {
-            traffic.after(LONGEST_POLL, () -> poll(target, traffic.now()));
-        } else if (hasListened && age.compareTo(RELISTEN_TIMEOUT) > 0) {
-            failToListen(RELISTEN_TIMEOUT);
-        } else {
-            Duration pause = Spans.min(LONGEST_POLL, Spans.max(SHORTEST_POLL, age.dividedBy(POLLS_PER_AGE)));
-            traffic.after(pause, () -> poll(target, since));
-        }
+        requireNonNull(listenWait).poll(address);
     }
 
     private void listens() {
         state = State.AWAKE;
-        listenDeadline.cancel();
         host.starts().listens(this);
         lastUsed = traffic.now();
         Duration took = lastUsed.since(startedAt);
@@ -252,8 +212,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     public void unreachable(AdmittedRequest request) {
         forwarded.remove(request);
         if (state == State.AWAKE && upstream != null) {
-            awaitListening();
-            poll(upstream, traffic.now());
+            awaitListening().poll(upstream.address());
         }
         serve(request);
     }
@@ -296,7 +255,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public void gone(int goneRun, Ending ending) {
-        listenDeadline.cancel();
+        cancelListenWait();
         boolean blameless =
                 ending.kind() == Ending.Kind.INTERRUPTED || (ending.kind() == Ending.Kind.CLEAN && hasListened);
         String cause = state == State.ENDING ? failure : blameless ? null : ending.why();
@@ -335,8 +294,8 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         if (hangs != null) {
             hangs.clear();
         }
-        if (state == State.WAKING) {
-            awaitListening();
+        if (listenWait != null) {
+            listenWait.setLapsed(isLapsed);
         }
     }
 
@@ -372,7 +331,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     private void end() {
         state = State.ENDING;
-        listenDeadline.cancel();
+        cancelListenWait();
     }
 
     @Override

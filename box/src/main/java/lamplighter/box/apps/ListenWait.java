@@ -1,0 +1,101 @@
+package lamplighter.box.apps;
+
+import io.netty.channel.ConnectTimeoutException;
+import java.time.Duration;
+import java.util.function.Consumer;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler.Timer;
+import lamplighter.protocol.time.Spans;
+import lamplighter.transport.net.Sockets;
+
+/**
+ * One wait for a run to accept connections: at its start, or again after it has refused one. It ends in at most one
+ * callback. The time limit begins anew after a lapse, since a frozen app cannot listen.
+ */
+final class ListenWait {
+    private static final Duration RELISTEN_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A start is polled after this share of the time that it has taken so far, which bounds what polling adds. */
+    private static final int POLLS_PER_AGE = 16;
+
+    private static final Duration SHORTEST_POLL = Duration.ofMillis(4);
+    private static final Duration LONGEST_POLL = Duration.ofMillis(100);
+
+    private final OnDemandApp.Host host;
+    private final TrafficThread traffic;
+    private final int run;
+    private final boolean hasListened;
+    private final Runnable listens;
+    private final Consumer<Duration> timedOut;
+    private Timer deadline = Timer.NONE;
+    private boolean lapsed;
+    private boolean over;
+
+    /** The time limit begins with {@link #setLapsed}. */
+    ListenWait(OnDemandApp.Host host, int run, boolean hasListened, Runnable listens, Consumer<Duration> timedOut) {
+        this.host = host;
+        traffic = host.traffic();
+        this.run = run;
+        this.hasListened = hasListened;
+        this.listens = listens;
+        this.timedOut = timedOut;
+    }
+
+    void setLapsed(boolean isLapsed) {
+        lapsed = isLapsed;
+        deadline.cancel();
+        // Once it has listened, the deadline is kept by the polls, which can tell a refusal from a full queue.
+        if (!over && !hasListened && !lapsed) {
+            deadline = traffic.after(host.startTimeout(), () -> timeOut(host.startTimeout()));
+        }
+    }
+
+    void poll(String address) {
+        poll(address, traffic.now());
+    }
+
+    void cancel() {
+        over = true;
+        deadline.cancel();
+    }
+
+    private void poll(String address, LocalTick since) {
+        if (over) {
+            return;
+        }
+        var dial = Sockets.dial(traffic.loop(), address);
+        dial.addListener(_ -> {
+            if (dial.isSuccess()) {
+                Sockets.closeNow(dial.getNow());
+            }
+            if (dial.isSuccess() || (hasListened && dial.cause() instanceof ConnectTimeoutException)) {
+                host.launcher().confirmListener(run, isTheRun -> polled(address, since, isTheRun));
+            } else {
+                polled(address, since, false);
+            }
+        });
+    }
+
+    private void polled(String address, LocalTick since, boolean isListening) {
+        if (over) {
+            return;
+        }
+        Duration age = traffic.now().since(since);
+        if (isListening) {
+            cancel();
+            listens.run();
+        } else if (lapsed) {
+            traffic.after(LONGEST_POLL, () -> poll(address));
+        } else if (hasListened && age.compareTo(RELISTEN_TIMEOUT) > 0) {
+            timeOut(RELISTEN_TIMEOUT);
+        } else {
+            Duration pause = Spans.min(LONGEST_POLL, Spans.max(SHORTEST_POLL, age.dividedBy(POLLS_PER_AGE)));
+            traffic.after(pause, () -> poll(address, since));
+        }
+    }
+
+    private void timeOut(Duration limit) {
+        cancel();
+        timedOut.accept(limit);
+    }
+}
