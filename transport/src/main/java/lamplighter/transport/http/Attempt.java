@@ -50,6 +50,7 @@ final class Attempt {
     private String refusal = "";
     private @Nullable WebSocketFrames clientsFrames;
     private boolean borrowed;
+    private boolean keepAlive;
     private boolean reusable;
     private boolean resetEndsReply;
 
@@ -159,7 +160,8 @@ final class Attempt {
             return;
         }
         exchange.replied();
-        reusable = HttpUtil.isKeepAlive(head) && (upstream.isBox() || appKeepsConnection(head));
+        keepAlive = HttpUtil.isKeepAlive(head);
+        reusable = keepAlive && (upstream.isBox() || appKeepsConnection(head));
         // An app's request is committed once it is sent, so only a box is ever believed here.
         String reason = upload.isCommitted() ? null : Answers.refusalIn(head);
         if (reason != null) {
@@ -201,7 +203,8 @@ final class Attempt {
 
     /**
      * Some servers close after a reply without saying so, and others leave an unread body to be taken for the next
-     * request. Neither may cost a request, and none is sent twice, so an app's connection is reused only on its promise.
+     * request. Neither may cost a request, and none is sent twice, so an app's connection is reused only on its promise,
+     * or after a {@link ReuseTrial}.
      * Where each new connection has to be checked, HTTP's default is taken for one, unless there was a body.
      */
     private boolean appKeepsConnection(HttpResponse head) {
@@ -289,6 +292,8 @@ final class Attempt {
             connection.close();
         } else if (reusable && upload.hasEnded() && connection.isClean()) {
             loop.acquirer().giveBack(connection);
+        } else if (keepAlive && upload.isEmpty() && upload.hasEnded() && connection.isClean()) {
+            loop.acquirer().giveBackUnpromised(connection);
         } else {
             connection.retire();
         }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first.
@@ -39,6 +40,10 @@ final class ConnectionAcquirer {
         int failures;
         boolean pausing;
         boolean reminded;
+
+        /** From when the app's listen queue was found full. */
+        @Nullable
+        ReuseTrial trial;
 
         void serveNext(Outbound outbound) {
             failures = 0;
@@ -95,6 +100,16 @@ final class ConnectionAcquirer {
             loop.execute(() -> serve(outbound.upstream())); // Not from within the read that ended its last reply.
         }
         shareRoomSoon();
+    }
+
+    /** For a connection that the app has not promised to keep. It is closed, unless attempts wait for the app to accept. */
+    void giveBackUnpromised(Outbound outbound) {
+        Line line = lines.get(outbound.upstream());
+        if (line == null || line.trial == null) {
+            outbound.retire();
+        } else {
+            line.trial.offer(outbound);
+        }
     }
 
     /** Closes idle connections until that many more fit in the loop's share. False if they do not. */
@@ -203,6 +218,9 @@ final class ConnectionAcquirer {
             line.failures++;
         }
         if (!upstream.isBox() && cause instanceof ConnectTimeoutException) {
+            if (line.trial == null) {
+                line.trial = new ReuseTrial(loop, this::giveBack);
+            }
             return; // The app listens, and its queue is full.
         }
         if (upstream.isBox() && connections.containsKey(upstream) && line.failures < MOST_FAILURES) {

@@ -43,12 +43,16 @@ final class Outbound extends Connection {
     }
 
     void giveBack(long now) {
+        becomeIdle();
+        idleSince = now;
+        pool.put(this);
+    }
+
+    void becomeIdle() {
         flush();
         attempt = null;
         decoder.expectNothing();
-        idleSince = now;
         setReading(true);
-        pool.put(this);
     }
 
     /** From here on, bytes pass as they are. The decoder knows that from the 101. */
