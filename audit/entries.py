@@ -182,7 +182,7 @@ class StaleWrite:
 
 @dataclass(frozen=True)
 class Activity:
-    """A line from a real app's log: `start`, `tick`, `request`, `answer`, or `saved` for a commit sent then."""
+    """A line from a real app's log: `start`, `tick`, `request`, `answer`, `stopping`, or `saved` as of its sending."""
 
     at: float
     what: str

@@ -4,7 +4,7 @@ import math
 import signal
 from collections.abc import Iterator
 
-from audit.entries import STORE, Command, Exit, Readiness, Request, Serving, Write
+from audit.entries import STORE, Command, Exit, Fault, Readiness, Request, Serving, Write
 from audit.judging.bucket import Tenure
 from audit.judging.check import Findings
 from audit.judging.history import History
@@ -13,6 +13,9 @@ SEAL_LIMIT_S = 40
 # The longest outage that should fail no read.
 HELD_OUTAGE_S = 15
 OUTAGES = ("outage", "second-outage")
+MOVING_OUTAGE = "moving-outage"
+# The outage that no reader should notice, without witnesses and with, and the audit's allowance for waking an app.
+UNNOTICED_S, UNNOTICED_WITH_WITNESSES_S, WAKING_S = 5, 14, 2
 
 
 def an_outage_moves_nothing(history: History) -> Findings:
@@ -30,20 +33,41 @@ def restarted_boxes_ride_out_an_outage(history: History) -> Findings:
 
 def edges_stay_ready_in_an_outage(history: History) -> Findings:
     """A bucket outage does not make an edge unfit for traffic."""
-    for phase in history.phases(*OUTAGES):
+    for phase in history.phases(*OUTAGES, MOVING_OUTAGE):
         for answer in history.all(Readiness):
             if phase.began <= answer.sent <= phase.ended:
                 yield None if answer.status == 200 else str(answer)
 
 
 def reads_wait_out_an_outage(history: History) -> Findings:
-    """A read that is sent in an outage's last 15 s, or after it, is held and then served."""
-    for phase in history.phases(*OUTAGES):
+    """A read that is sent in an outage's last 15 s, or after it, is held and then served, even in a move."""
+    for phase in history.phases(*OUTAGES, MOVING_OUTAGE):
         for outage in history.troubles(STORE, phase.began, phase.ended):
             for request in history.all(Request):
                 steady_read = request.method == "GET" and request.hostname in history.setup.hostnames
                 if steady_read and outage.ended - HELD_OUTAGE_S <= request.sent <= phase.ended:
                     yield None if request.status == 200 else str(request)
+
+
+def a_short_outage_goes_unnoticed(history: History) -> Findings:
+    """A read that is sent in an outage's first seconds does not wait for its end, unless its app has a commit open."""
+    unnoticed = UNNOTICED_WITH_WITNESSES_S if history.setup.is_on("witness") else UNNOTICED_S
+    for phase in history.phases(*OUTAGES):
+        for outage in history.troubles(STORE, phase.began, phase.ended):
+            for request in reads_beside_no_commit(history, outage):
+                if outage.began < request.sent < outage.began + unnoticed - WAKING_S:
+                    yield None if request.status == 200 and request.received < outage.ended else str(request)
+
+
+def reads_beside_no_commit(history: History, outage: Fault) -> list[Request]:
+    """The reads that met an outage, for steady hostnames whose apps cannot have had a commit unsettled by then."""
+    apps = history.setup.hostnames
+    during = [one for one in history.all(Request) if one.received > outage.began and one.sent < outage.ended]
+    posted: dict[str | None, float] = {}
+    for post in (one for one in during if one.method == "POST"):
+        posted[apps.get(post.hostname)] = min(post.sent, posted.get(apps.get(post.hostname), math.inf))
+    reads = (one for one in during if one.method == "GET" and one.hostname in apps)
+    return [one for one in reads if posted.get(apps[one.hostname], math.inf) > one.sent + WAKING_S]
 
 
 def interrupted_moves_finish(history: History) -> Findings:

@@ -5,7 +5,18 @@ from collections.abc import Callable
 from typing import TextIO
 
 from audit.entries import Entry, Request, Setup
-from audit.judging import apps, generations, liveness, one_server, operations, routing, saved, silence, witnesses
+from audit.judging import (
+    apps,
+    generations,
+    launcher,
+    liveness,
+    one_server,
+    operations,
+    routing,
+    saved,
+    silence,
+    witnesses,
+)
 from audit.judging.check import Check
 from audit.judging.history import History
 
@@ -42,6 +53,10 @@ NEEDS: dict[str, tuple[Callable[[Setup], bool], list[Check]]] = {
             witnesses.recover_asks_about_riders,
         ],
     ),
+    "ride-out=on and real apps": (
+        lambda setup: setup.is_on("ride-out") and setup.real_apps,
+        [witnesses.handovers_back_out_in_an_outage],
+    ),
 }
 CHECKS: list[Check] = [
     one_server.claims_follow_a_release_or_a_seal,
@@ -72,6 +87,7 @@ CHECKS: list[Check] = [
     operations.restarted_boxes_ride_out_an_outage,
     operations.edges_stay_ready_in_an_outage,
     operations.reads_wait_out_an_outage,
+    operations.a_short_outage_goes_unnoticed,
     operations.interrupted_moves_finish,
     operations.planned_moves_fail_nothing,
     operations.clean_drains_fail_nothing,
@@ -86,6 +102,8 @@ CHECKS: list[Check] = [
     silence.bystanders_fail_nothing,
     silence.unreachable_boxes_hand_over,
     apps.moves_reach_their_box,
+    launcher.faults_take_hold,
+    launcher.the_wire_shows_the_puts,
     *(check for _, checks in NEEDS.values() for check in checks),
 ]
 

@@ -3,18 +3,22 @@
 import math
 from collections.abc import Iterator
 
-from audit.entries import STORE, Activity, Request, Serving
+from audit.entries import STORE, Activity, Serving
 from audit.judging.bucket import Tenure
 from audit.judging.check import Findings
 from audit.judging.history import History
 from audit.judging.liveness import LONGEST_LEASE_S
-from audit.judging.operations import OUTAGES
+from audit.judging.operations import MOVING_OUTAGE, OUTAGES, reads_beside_no_commit
 from audit.judging.silence import DEATHS
 
 # The documents give no bound beyond the short lease. This allows for a warden that was the box, or missed vouches.
 SEALED_S = 5
 # A read that takes longer was held. One that is sent later than this before the bucket's return proves nothing.
 PROMPT_S = 5
+# By this long after an outage is noted, it has begun, and the last beat is too old to let a release go.
+NO_BEAT_S = 1
+# The app's slow stop and the documents' 2 s, and then a wake and a slow request on a busy machine.
+BACKED_OUT_S = 8
 
 
 def a_quorum_hastens_the_seal(history: History) -> Findings:
@@ -36,15 +40,28 @@ def losing_one_witness_seals_nobody(history: History) -> Findings:
 
 
 def reads_ride_through_an_outage(history: History) -> Findings:
-    """Past the longest lease, a read is served at once, unless a commit of its slot may be unsettled."""
+    """Past the longest lease, a read is served at once, unless a commit of its app may be unsettled."""
     for phase in history.phases(*OUTAGES):
         for outage in history.troubles(STORE, phase.began, phase.ended):
-            during = [one for one in history.all(Request) if one.received > outage.began and one.sent < outage.ended]
-            written = {None, *(history.slot_of(one) for one in during if one.method == "POST")}
-            for request in during:
-                late = outage.began + LONGEST_LEASE_S < request.sent < outage.ended - PROMPT_S
-                if late and history.slot_of(request) not in written:
+            for request in reads_beside_no_commit(history, outage):
+                if outage.began + LONGEST_LEASE_S < request.sent < outage.ended - PROMPT_S:
                     yield None if request.status == 200 and request.received < request.sent + PROMPT_S else str(request)
+
+
+def handovers_back_out_in_an_outage(history: History) -> Findings:
+    """A slot whose app was still running as an outage began has sent no release, so it serves throughout.
+
+    Nothing is examined unless one of those apps had been told to stop.
+    """
+    for phase in history.phases(MOVING_OUTAGE):
+        for outage in history.troubles(STORE, phase.began, phase.ended):
+            runs = [run for run in history.runs().values() if run[0].at < outage.began < run[-1].at - NO_BEAT_S]
+            if any(line.what == "stopping" and line.at < outage.began for run in runs for line in run):
+                slots = {history.slots.get(run[0].app) for run in runs}
+                for request in reads_beside_no_commit(history, outage):
+                    if history.slot_of(request) in slots and request.sent < outage.ended - BACKED_OUT_S:
+                        sound = request.status == 200 and request.received < request.sent + BACKED_OUT_S
+                        yield None if sound else f"{request} met {outage}"
 
 
 def heirs_wait_for_the_unconfirmed(history: History) -> Findings:

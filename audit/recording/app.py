@@ -6,6 +6,7 @@ Each time is read before the line is written, so the app was certainly running a
 
 import json
 import os
+import signal
 import socket
 import struct
 import threading
@@ -15,6 +16,8 @@ from contextlib import suppress
 TICK_S = 0.1
 # Long enough for a child that nobody stopped to overlap the next run.
 ORPHAN_S = 30
+# Within the default `--stop-timeout`.
+LINGER_S = 2.5
 LOG = os.open(os.environ["AUDIT_LOG"], os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
 # The audit removes this when it ends. Nothing else would end a driver's app that its box failed to kill.
 DISKS = os.path.join(os.path.dirname(os.environ["AUDIT_LOG"]), "work")
@@ -48,6 +51,16 @@ def _start_child() -> None:
             time.sleep(1)
         time.sleep(ORPHAN_S)
         os._exit(0)
+
+
+def _stop(_number: int, _frame: object) -> None:
+    """Dies of SIGTERM, but not at once if the audit has left it a mark. Taking the mark tells the audit of the stop."""
+    with suppress(FileNotFoundError):
+        os.remove(os.path.join(DISKS, f"{SELF['box']}-{SELF['app']}.lingers"))
+        _log("stopping")
+        time.sleep(LINGER_S)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.raise_signal(signal.SIGTERM)
 
 
 def _state(method: str, body: str = "") -> tuple[int, bytes]:
@@ -126,6 +139,7 @@ def _main() -> None:
     _log("start", leaks=[name for name in os.environ if name.startswith("AWS_")])
     if "DRIVER_PROGRAM" not in os.environ:  # The example driver's container is only a process group.
         _start_child()
+    signal.signal(signal.SIGTERM, _stop)
     threading.Thread(target=_tick, daemon=True).start()
     counter = _Counter()
     with socket.create_server(("127.0.0.1", int(os.environ["PORT"])), backlog=1024) as server:

@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from audit.recording.client import exchange
 from audit.recording.faults import Faults
@@ -22,6 +22,8 @@ AFTER_SPLIT_S = 8
 MOVED_AFTER_S = 27
 MOVED = "split.test"
 BROKEN_S = 15
+# For the apps of a drained box to be told to stop.
+STOPPING_LIMIT_S = 20
 
 
 class Incidents:
@@ -46,6 +48,34 @@ class Incidents:
                 await asyncio.sleep(1.5)
                 await self._console.run("apps", *args)
             await asyncio.sleep(1)
+
+    async def moving_outage(self) -> None:
+        """The bucket goes away while a drained box is stopping busy apps. With ride-out, another box gets SIGTERM.
+
+        Clients only read, since an app with an unsettled commit may not be woken.
+        """
+        box, held = await self._victim()
+        others = [other for other in self._fleet.boxes if other is not box and await steady_hostnames(other)]
+        other = self._random.choice(others)
+        busy = list(held)[:6]
+        marks = {self._options.out / "work" / f"{box.name}-{held[hostname]}.lingers" for hostname in busy}
+        with self._load.reading_only(), self._faults.noted("drain", box):
+            async with self._load.aimed_at([*busy, *list(await steady_hostnames(other))[:3]], REQUESTS_PER_S):
+                await asyncio.sleep(3)
+                for mark in marks:
+                    mark.touch()
+                drain = asyncio.create_task(self._console.insist("drain", box.name, "--timeout=60s"))
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(STOPPING_LIMIT_S if self._options.real_apps else 1.5):
+                        while all(mark.exists() for mark in marks):
+                            await asyncio.sleep(0.02)
+                outage = self._random.choice([self._faults.kill, self._faults.pause])
+                stopped = [self._faults.terminate(other, 0)] if self._options.rides_out else []
+                await asyncio.gather(outage(self._fleet.store, self._options.outage_s), *stopped, drain)
+                await asyncio.sleep(2)
+            await self._console.insist("undrain", box.name)
+        for mark in marks:
+            mark.unlink(missing_ok=True)
 
     async def sick(self) -> None:
         """One app hangs, and a client gives up on it. Another stops starting on its box."""

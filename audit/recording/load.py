@@ -33,6 +33,7 @@ class Load:
         self._random = random.Random(seed)
         self._hot = self._random.sample(steady, min(HOT_HOSTNAMES, len(steady)))
         self._journal = journal
+        self._write_share = WRITE_SHARE
         self._ids = itertools.count(1)
         self._open: set[asyncio.Task[int]] = set()
 
@@ -62,6 +63,15 @@ class Load:
         finally:
             self._edges = usual
 
+    @contextmanager
+    def reading_only(self) -> Iterator[None]:
+        """Has clients send no POST."""
+        self._write_share = 0
+        try:
+            yield
+        finally:
+            self._write_share = WRITE_SHARE
+
     async def finish(self) -> None:
         """Waits for the requests that are open now."""
         await asyncio.gather(*self._open)
@@ -85,7 +95,7 @@ class Load:
 
     async def _stream(self, pick: Callable[[], str], per_s: float, slow_share: float) -> None:
         while True:
-            method = "POST" if self._random.random() < WRITE_SHARE else "GET"
+            method = "POST" if self._random.random() < self._write_share else "GET"
             delay = SLOW_S if self._random.random() < slow_share else 0
             request = asyncio.create_task(self._send(self._random.choice(self._edges), pick(), method, delay))
             self._open.add(request)

@@ -22,6 +22,11 @@ class Options:
     first_app_port: int
 
     @property
+    def outage_s(self) -> float:
+        """Longer than any lease, and with ride-out long enough to see reads served past it."""
+        return 34 if self.rides_out else 24
+
+    @property
     def rides_out(self) -> bool:
         """Whether a box that is lost with its witnesses needs an operator's word."""
         return self.settings.get("ride-out") == "on"

@@ -20,12 +20,10 @@ from audit.recording.operators import Console, Mover, Operator
 from audit.recording.options import Options
 
 NAMES = (
-    *("upkeep", "outage", "abandoned", "planned", "operating", "drains", "second-outage", "sick", "death"),
-    *("site-loss", "unreachable", "split", "crossing", "blackout", "storm", "survivor", "damage"),
+    *("upkeep", "outage", "abandoned", "planned", "operating", "drains", "second-outage", "moving-outage"),
+    *("sick", "death", "site-loss", "unreachable", "split", "crossing", "blackout", "storm", "survivor", "damage"),
 )
 PLANNED_S = 12
-LONGER_THAN_ANY_LEASE_S = 24
-RIDDEN_OUTAGE_S = 34
 UNCONFIRMED_S = 8
 LONG_PAUSE_S = 40
 PAST_THE_DEADLINE_S = 62
@@ -81,6 +79,7 @@ class Phases:
             "operating": incidents.operating,
             "drains": self._drains,
             "second-outage": self._second_outage,
+            "moving-outage": incidents.moving_outage,
             "sick": incidents.sick,
             "death": incidents.death,
             "site-loss": incidents.site_loss,
@@ -182,7 +181,7 @@ class Phases:
         """The bucket is away, and nothing else is wrong."""
         await self._quiet()
         fault = self._random.choice([self._faults.kill, self._faults.pause])
-        await fault(self._fleet.store, RIDDEN_OUTAGE_S if self._options.rides_out else LONGER_THAN_ANY_LEASE_S)
+        await fault(self._fleet.store, self._options.outage_s)
         await asyncio.sleep(8)
 
     async def _blackout(self) -> None:

@@ -122,6 +122,9 @@ UNCONFIRMED = beat(-279, "box-7", "SEALED", by="box-1", short=1)
 WAITING = Command(["status"], -208, -207, 1, "WAITING for box-8")
 CONFIRM = Command(["confirm-down", "box-8"], -205, -204, 0)
 RIDDEN = read(-170, "mail", "box-1", 1)
+UNNOTICED = read(-194, "mail", "box-1", 1)
+STOPPING = Activity(-140.1, "stopping", "lingering", "mail", "box-1", 1)
+BACKED_OUT = read(-139, "mail", "box-1", 1, takes=4)
 ASKED = Command(["recover", "--json"], 258, 259, 1, "", "add --none-cut-off")
 INCIDENTS: list[Entry] = [
     *(beat(at, "box-1", short=1) for at in range(-400, 0)),
@@ -173,7 +176,14 @@ INCIDENTS: list[Entry] = [
     Activity(-203, "start", "confirmed", "cart", "box-1", 6),
     Phase("outage", -199, -150),
     Fault("pause", STORE, -195, -160),
+    UNNOTICED,
     RIDDEN,
+    Phase("moving-outage", -149, -100),
+    Activity(-145, "start", "lingering", "mail", "box-1", 1),
+    STOPPING,
+    Fault("pause", STORE, -140, -106),
+    BACKED_OUT,
+    Activity(-138, "tick", "lingering", "mail", "box-1", 1),
     ASKED,
 ]
 RECORD: list[Entry] = [
@@ -255,6 +265,8 @@ RECORD: list[Entry] = [
     HANDED_OVER,
     blog(82, 2),
 ]
+BEAT_ACKS = [Ack(one.key, one.etag or "", one.at) for one in RECORD if isinstance(one, Write) and "beats/" in one.key]
+RECORD += BEAT_ACKS
 
 
 def doctored(*added: Entry, without: tuple[Entry, ...] = ()) -> list[Entry]:

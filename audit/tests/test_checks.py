@@ -23,6 +23,7 @@ from audit.entries import (
 from audit.judging import (
     apps,
     generations,
+    launcher,
     liveness,
     one_server,
     operations,
@@ -76,6 +77,7 @@ LATE_CLAIM = bind(161, 10.5, "box-1", 2, 1)
 STALE_VIEW = Members("box-1", 146, 146.1, ["box-0'", "box-1'"])
 STALE = failed(125, "GET", 503, "stale-catalog")
 WITNESSED = beat(100.1, "box-0", short=1)
+UNSETTLED = replace(read(-190, "mail", "", 0), method="POST", status=502)
 SEEN_AGAIN = Activity(-346.5, "request", "heir", "cart", "box-6", 4, request=sound.RETRIED.id)
 
 
@@ -102,6 +104,23 @@ BROKEN: Cases = {
     witnesses.reads_ride_through_an_outage: {
         "it is held": instead(sound.RIDDEN, replace(sound.RIDDEN, received=-159)),
         "it is refused": instead(sound.RIDDEN, refused(sound.RIDDEN)),
+    },
+    witnesses.handovers_back_out_in_an_outage: {
+        "it is held": instead(sound.BACKED_OUT, replace(sound.BACKED_OUT, received=-105)),
+        "it is refused": instead(sound.BACKED_OUT, refused(sound.BACKED_OUT)),
+    },
+    operations.a_short_outage_goes_unnoticed: {
+        "it is held": instead(sound.UNNOTICED, replace(sound.UNNOTICED, received=-159)),
+        "it is held after 11 s, with witnesses": doctored(read(-184, "mail", "box-1", 1, takes=25)),
+        "a commit came only later": instead(sound.UNNOTICED, refused(sound.UNNOTICED), UNSETTLED),
+    },
+    launcher.faults_take_hold: {
+        "a cut box beats": doctored(Fault("cut-bucket", "box-1", 240, 250)),
+        "a frozen box's app runs": doctored(Fault("pause", "box-0", 101, 120), OLD_RUN),
+        "a reply crosses a cut": doctored(Fault("cut-edges", "box-1", 115, 125)),
+    },
+    launcher.the_wire_shows_the_puts: {
+        "a box goes round its relay": doctored(without=tuple(ack for ack in sound.BEAT_ACKS if "box-4" in ack.key)),
     },
     witnesses.heirs_wait_for_the_unconfirmed: {
         "it wakes during a split": doctored(Activity(-265, "start", "early", "cart", "box-8", 5)),
@@ -274,7 +293,10 @@ BROKEN: Cases = {
         "a refusal": doctored(failed(12, "GET", 503, "no-owner")),
         "a moving hostname": doctored(replace(failed(21, "GET", 404, "unknown-hostname"), hostname="blog.test")),
     },
-    operations.reads_wait_out_an_outage: {"a refusal": doctored(failed(46, "GET", 503, "bucket-away"))},
+    operations.reads_wait_out_an_outage: {
+        "a refusal": doctored(failed(46, "GET", 503, "bucket-away")),
+        "a slot that was moving": doctored(failed(-110, "GET", 503, "no-owner")),
+    },
     operations.interrupted_moves_finish: {"it stays dark": doctored(without=(MOVED, COLLECTED))},
     operations.a_second_agent_waits: {"it seals the first": doctored(beat(12.5, "box-0", "SEALED"))},
     operations.drained_boxes_stay_empty: {"it serves": doctored(Serving("box-1", 73, 73.1, {"shop": 1}))},
@@ -298,9 +320,16 @@ ALLOWED: Cases = {
         "an orphan is refused by default": instead(SETUP, DEFAULTS, refused(read(-347.6, "cart", "", 0))),
     },
     witnesses.reads_ride_through_an_outage: {
-        "a commit is unsettled": instead(
-            sound.RIDDEN, refused(sound.RIDDEN), replace(read(-190, "mail", "", 0), method="POST", status=502)
-        ),
+        "a commit is unsettled": instead(sound.RIDDEN, refused(sound.RIDDEN), UNSETTLED),
+    },
+    witnesses.handovers_back_out_in_an_outage: {
+        "another slot may have been released": doctored(refused(read(-139, "cart", "", 0))),
+    },
+    operations.a_short_outage_goes_unnoticed: {
+        "it is held after 11 s, without witnesses": instead(SETUP, DEFAULTS, read(-184, "mail", "box-1", 1, takes=25)),
+    },
+    launcher.faults_take_hold: {
+        "one write was stalled": doctored(Fault("cut-bucket", "box-2", 140, 152)),
     },
     one_server.one_app_answers_a_name: {
         "a frozen machine wakes for an instant": doctored(Fault("pause", "box-1", 62.5, 67), LATE_ANSWER),
@@ -378,3 +407,8 @@ class ChecksTest(unittest.TestCase):
         out = io.StringIO()
         self.assertFalse(verdict.report(doctored(without=tuple(e for e in RECORD if isinstance(e, Ack))), out))
         self.assertIn("UNTESTED acknowledged_writes_stand", out.getvalue())
+
+    def test_an_outage_that_met_no_handover_proves_nothing(self) -> None:
+        """Reads are served then in any case."""
+        history = History(doctored(without=(sound.STOPPING,)))
+        self.assertEqual([], list(witnesses.handovers_back_out_in_an_outage(history)))
