@@ -15,6 +15,7 @@ import lamplighter.box.apps.AppTimeouts;
 import lamplighter.box.apps.Ports;
 import lamplighter.box.process.AppUser;
 import lamplighter.box.process.DelegatedCgroup;
+import lamplighter.box.process.Priority;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.Durations;
 import lamplighter.node.HostPort;
@@ -146,6 +147,8 @@ final class AppOptions {
                 identity,
                 appUser,
                 cgroup,
+                // Cgroups have weights of their own. A driver's guard has an ordinary session until it freezes.
+                command != null && cgroup == null ? Priority.raiseAgent() : Priority.belowAgent(),
                 environment(box, appUser == null || appUser.isRoot()),
                 data.toAbsolutePath().resolve("driver").toString(),
                 startTimeout.toMillis(),

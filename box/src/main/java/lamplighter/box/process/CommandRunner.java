@@ -75,7 +75,7 @@ final class CommandRunner implements Runner {
                 ? new RunCgroups(Path.of(cgroup))
                 : new MarkedProcesses(settings.identity(), user != null && user.isRoot());
         escaped = new EscapedProcesses(processes, runsByFirstProcess);
-        priority = new Priority(scheduler);
+        priority = new Priority(settings.appNice(), scheduler);
         patrolGap = cgroup != null || Priority.isRaised() ? PATROL_GAP : CLOSE_PATROL_GAP;
         lastResort = processes.deadMansSwitch(settings);
     }
@@ -120,8 +120,8 @@ final class CommandRunner implements Runner {
      */
     private List<String> commandLine(Run run) throws IOException {
         var line = new ArrayList<>(processes.open(run.id()));
-        line.addAll(Priority.lowerProcess());
-        line.addAll(Priority.lowerNewSession());
+        line.addAll(Priority.lowerProcess(settings.appNice()));
+        line.addAll(Priority.lowerNewSession(settings.appNice()));
         line.addAll(run.asUser());
         line.addAll(List.of("setpriv", "--pdeathsig=STOP", "--no-new-privs", "--", settings.program()));
         return line;

@@ -18,6 +18,7 @@ final class Driver {
     private static final int MAX_OUTPUT_BYTES = 1 << 20;
 
     private final String program;
+    private final int appNice;
     private final Path scratch;
     private final Scheduler scheduler;
 
@@ -28,8 +29,9 @@ final class Driver {
 
     record Failed(String why) implements Outcome {}
 
-    Driver(String program, Path scratch, Scheduler scheduler) {
+    Driver(String program, int appNice, Path scratch, Scheduler scheduler) {
         this.program = program;
+        this.appNice = appNice;
         this.scratch = scratch;
         this.scheduler = scheduler;
     }
@@ -60,7 +62,7 @@ final class Driver {
 
     private ProcessBuilder command(String verb, Map<String, String> environment) {
         // A driver may start the app as its own child. Its other calls keep the guard's priority.
-        var line = new ArrayList<>(verb.equals("start") ? Priority.lowerProcess() : List.of());
+        var line = new ArrayList<>(verb.equals("start") ? Priority.lowerProcess(appNice) : List.of());
         line.addAll(List.of(program, verb));
         var builder = new ProcessBuilder(line).redirectError(Redirect.INHERIT);
         builder.environment().clear();

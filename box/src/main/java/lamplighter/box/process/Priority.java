@@ -24,13 +24,15 @@ import lamplighter.protocol.time.Spans;
  *
  * <p>Outside a cgroup with a CPU controller, Linux shares a core among <em>sessions</em> first ("autogroups"), and a
  * process's nice value counts only within its session. A new session starts at nice 0 whatever its parent had. So each
- * session of an app is lowered too, as it is found. Only root can raise the guard.
+ * session of an app is lowered too, as it is found. Only root can raise the guard or the agent.
  */
-final class Priority {
+public final class Priority {
     private static final int GUARD_NICE = -20;
 
-    /** About a ninth of the agent's weight. It is read before the guard raises itself. */
-    private static final int APP_NICE = Math.min(19, Math.max(0, Linux.nice()) + 10);
+    /** From the agent to its apps, which then have about a ninth of its weight each. */
+    private static final int GAP = 10;
+
+    private static final int LOWEST = 19;
 
     /** The kernel lets ordinary users, all together, change one session in 100 ms. */
     private static final Duration RETRY = Duration.ofMillis(101);
@@ -41,20 +43,42 @@ final class Priority {
     private static final Duration LONGEST_DELAY = Duration.ofSeconds(3);
     private static final Path OWN_SESSION = Path.of("/proc/self/autogroup");
 
+    private final int appNice;
     private final Scheduler scheduler;
     private final Set<Integer> lowered = new HashSet<>();
     private int refusedSessions;
     private Timer retry = Timer.NONE;
 
-    Priority(Scheduler scheduler) {
+    Priority(int appNice, Scheduler scheduler) {
+        this.appNice = appNice;
         this.scheduler = scheduler;
     }
 
-    /** Raises every thread of this process, if it is allowed to. Later threads and children inherit that. */
-    static void raiseThreads() {
+    /** The nice value for the apps of this agent, as it is. */
+    public static int belowAgent() {
+        return Math.min(LOWEST, Math.max(0, Linux.nice()) + GAP);
+    }
+
+    /**
+     * Raises this agent if it can, and returns the nice value for its apps. Lowering them instead ranks them below every
+     * other program on the machine too, and on a busy one they starve. See journal/isolation.md.
+     */
+    public static int raiseAgent() {
+        boolean raised =
+                Linux.nice() == 0 && (!Files.exists(OWN_SESSION) || trySetOwnSession(-GAP)) && trySetThreads(-GAP);
+        return raised ? 0 : belowAgent();
+    }
+
+    static void raiseGuard() {
+        trySetThreads(GUARD_NICE);
+    }
+
+    /** Later threads and children inherit it. */
+    private static boolean trySetThreads(int nice) {
         for (String thread : Objects.requireNonNull(new File("/proc/self/task").list())) {
-            Linux.trySetNice(Integer.parseInt(thread), GUARD_NICE);
+            Linux.trySetNice(Integer.parseInt(thread), nice);
         }
+        return Linux.nice() == nice;
     }
 
     static boolean isRaised() {
@@ -63,9 +87,12 @@ final class Priority {
 
     /** Raises this process's session, or puts it back, if it is allowed to and the session is its own. */
     static void raiseSession(boolean raised) {
-        if (Linux.session(0) == ProcessHandle.current().pid()) {
-            trySet(OWN_SESSION, raised ? GUARD_NICE : 0);
-        }
+        trySetOwnSession(raised ? GUARD_NICE : 0);
+    }
+
+    /** A session that this process does not lead may be a whole login. */
+    private static boolean trySetOwnSession(int nice) {
+        return Linux.session(0) == ProcessHandle.current().pid() && trySet(OWN_SESSION, nice);
     }
 
     /** A line of shell that raises the shell's own session, if it is allowed to. */
@@ -74,20 +101,20 @@ final class Priority {
     }
 
     /** The start of a command line that executes the rest at an app's priority. */
-    static List<String> lowerProcess() {
-        return List.of("nice", "-n", Integer.toString(APP_NICE - Linux.nice()));
+    static List<String> lowerProcess(int appNice) {
+        return List.of("nice", "-n", Integer.toString(appNice - Linux.nice()));
     }
 
     /** The same for a new session. The shell's own variables are not the app's. */
-    static List<String> lowerNewSession() {
-        String script = "echo " + APP_NICE + " 2>/dev/null >" + OWN_SESSION + "; unset PWD SHLVL; exec \"$@\"";
+    static List<String> lowerNewSession(int appNice) {
+        String script = "echo " + appNice + " 2>/dev/null >" + OWN_SESSION + "; unset PWD SHLVL; exec \"$@\"";
         return List.of("setsid", "/bin/sh", "-c", script, "sh");
     }
 
     /** Lowers the sessions of these processes, which are all those of the apps. */
     void lowerSessions(List<Integer> processes) {
         retry.cancel();
-        if (!Files.exists(OWN_SESSION)) {
+        if (appNice == 0 || !Files.exists(OWN_SESSION)) {
             return;
         }
         Map<Integer, Integer> memberBySession = new HashMap<>();
@@ -103,7 +130,7 @@ final class Priority {
         for (int session : List.copyOf(memberBySession.keySet())) {
             int member = Objects.requireNonNull(memberBySession.get(session));
             Path file = Path.of("/proc", Integer.toString(member), "autogroup");
-            if (Linux.session(member) == session && !isLow(file) && !trySet(file, APP_NICE) && Files.isWritable(file)) {
+            if (Linux.session(member) == session && !isLow(file) && !trySet(file, appNice) && Files.isWritable(file)) {
                 refusedSessions = memberBySession.size();
                 retry = scheduler.after(RETRY, () -> lower(memberBySession));
                 return;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity tells this box from every other on the machine, and survives restarts
  * @param cgroup the folder under which each run gets a cgroup; null if none was delegated to the box
+ * @param appNice from {@link Priority}
  * @param environment what every app and every call of the driver gets
  */
 public record RunnerSettings(
@@ -24,6 +25,7 @@ public record RunnerSettings(
         String identity,
         @Nullable AppUser user,
         @Nullable String cgroup,
+        int appNice,
         Map<String, String> environment,
         String scratchDirectory,
         long startTimeoutMillis,
@@ -49,13 +51,13 @@ public record RunnerSettings(
 
     /** The same for a program that works for the app outside any run, at an app's priority. */
     public List<String> asAppUser(String app) {
-        return Stream.concat(Priority.lowerProcess().stream(), asAppUser(app, 0).stream())
+        return Stream.concat(Priority.lowerProcess(appNice).stream(), asAppUser(app, 0).stream())
                 .toList();
     }
 
     /** Readies the guard's process to watch over these apps, and says how it will. */
     public void takeCharge() {
-        Priority.raiseThreads();
+        Priority.raiseGuard();
         if (kind == Kind.DRIVER) {
             return;
         }
@@ -75,7 +77,8 @@ public record RunnerSettings(
         return switch (kind) {
             case COMMAND -> new CommandRunner(this, scheduler, listener);
             case DRIVER ->
-                new DriverRunner(this, new Driver(program, Path.of(scratchDirectory), scheduler), scheduler, listener);
+                new DriverRunner(
+                        this, new Driver(program, appNice, Path.of(scratchDirectory), scheduler), scheduler, listener);
         };
     }
 

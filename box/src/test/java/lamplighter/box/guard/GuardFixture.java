@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.process.Ending;
+import lamplighter.box.process.Priority;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
@@ -36,7 +37,16 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
         Files.writeString(program, "#!/bin/sh\ncd \"$FOLDER\"\n" + script);
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
         var settings = new RunnerSettings(
-                kind, program.toString(), folder + box, null, null, environment(""), folder.toString(), 20_000, 500);
+                kind,
+                program.toString(),
+                folder + box,
+                null,
+                null,
+                Priority.belowAgent(),
+                environment(""),
+                folder.toString(),
+                20_000,
+                500);
         apps = new GuardedApps(thread, listener -> settings.newRunner(thread, listener), this);
     }
 

@@ -117,6 +117,36 @@ class IsolationIT {
         }
     }
 
+    @Test
+    void rootAgentRaisesItselfSoThatAppsRankWithTheMachinesOtherPrograms() throws IOException {
+        assumeTrue(Files.exists(Path.of("/proc/self/autogroup")), "this kernel does not schedule by session");
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can raise a process");
+        assumeTrue(niceOf(ProcessHandle.current().pid()) == 0, "an agent keeps a nice value that it was given");
+        var probe = new Probe(dir);
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "shop.test");
+            Daemon edge = cluster.edge("e");
+            cluster.boxUnder(List.of("setsid"), "a", probe.boxFlags());
+            long app = edge.served("shop.test").path("pid").asLong();
+            ProcessHandle guard =
+                    ProcessHandle.of(app).flatMap(ProcessHandle::parent).orElseThrow();
+
+            assertRank(guard.pid(), -20);
+            assertRank(guard.parent().orElseThrow().pid(), -10);
+            assertRank(app, 0);
+        }
+    }
+
+    private static void assertRank(long pid, int nice) throws IOException {
+        assertThat(niceOf(pid)).isEqualTo(nice);
+        assertThat(Files.readString(Path.of("/proc/" + pid + "/autogroup"))).endsWith(" nice " + nice + "\n");
+    }
+
+    private static int niceOf(long pid) throws IOException {
+        String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    }
+
     private static int environmentStatus(Daemon edge, long pid) {
         return edge.request("GET", "shop.test", "/environment/" + pid).statusCode();
     }
