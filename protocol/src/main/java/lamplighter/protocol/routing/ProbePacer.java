@@ -26,6 +26,7 @@ final class ProbePacer {
 
     private static final int TIMES_THE_EXCESS = 4;
     private static final double WEIGHT_OF_NEWEST = 1 / 32.0;
+    private static final Duration AVERAGE_LIFE = Duration.ofSeconds(1);
 
     private static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
     private static final Duration SLOW_DIAL = Duration.ofSeconds(1);
@@ -36,6 +37,7 @@ final class ProbePacer {
     private static final Duration LONGEST_MEMORY = Duration.ofSeconds(10);
 
     private double roundTripNanos;
+    private LocalTick lastAnswer = LocalTick.LONG_AGO;
     private double slowDialShare;
     private LocalTick lastSlowDial = LocalTick.LONG_AGO;
     private LocalTick strainedSince = LocalTick.LONG_AGO;
@@ -44,8 +46,11 @@ final class ProbePacer {
     private int trials;
 
     void answered(Duration roundTrip, LocalTick now) {
-        roundTripNanos +=
-                WEIGHT_OF_NEWEST * (Spans.min(roundTrip, LONGEST_SAMPLE).toNanos() - roundTripNanos);
+        double change = Spans.min(roundTrip, LONGEST_SAMPLE).toNanos() - roundTripNanos;
+        // Pings are few once requests are answered again, so the average falls with time too. It rises only by numbers.
+        double aged = (double) Spans.min(now.since(lastAnswer), AVERAGE_LIFE).toNanos() / AVERAGE_LIFE.toNanos();
+        roundTripNanos += change * (change < 0 ? Math.max(WEIGHT_OF_NEWEST, aged) : WEIGHT_OF_NEWEST);
+        lastAnswer = now;
         if (Math.min(roundTripNanos, (double) roundTrip.toNanos()) > SLOW_ROUND_TRIP.toNanos()) {
             strain(Spans.min(roundTrip, LONGEST_SAMPLE), now);
         }

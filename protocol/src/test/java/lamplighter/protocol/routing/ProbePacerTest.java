@@ -20,6 +20,24 @@ class ProbePacerTest {
     }
 
     @Test
+    void patienceReturnsToNormalThoughPingsAreFew() {
+        IntStream.range(0, 30).forEach(_ -> pacer.answered(ofSeconds(1), at(1)));
+        assertThat(pacer.extraTicks()).isGreaterThan(10);
+
+        IntStream.rangeClosed(1, 10).forEach(fifths -> pacer.answered(ofMillis(1), at(1 + fifths / 5.0)));
+
+        assertThat(pacer.extraTicks()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void oneSlowBoxAmongFewPingsIsNoStrain() {
+        pacer.answered(ofMillis(1), at(1));
+        pacer.answered(ofSeconds(2), at(5));
+
+        assertThat(pacer.isStrained(at(5))).isFalse();
+    }
+
+    @Test
     void aLongOverloadIsRememberedForTenSeconds() {
         IntStream.rangeClosed(0, 600).forEach(tenths -> pacer.answered(ofMillis(500), at(tenths / 10.0)));
 
