@@ -48,11 +48,28 @@ good; and a rehearsal of failures at start-up, which would have to take every br
 `bench/proxy/run 40000 small`, with the first three flags and the accepts, against the edge before: medians of 14,602 and 16,488 requests per CPU-second, or 0.89×.
 The seven pairs of 3 s ranged from 0.81 to 1.06×, on the shared machine. A few percent more machines are cheaper than edges that all collapse at the same death.
 
+## On a quiet machine
+
+`app-mix-deaths-at-peak` ran unchanged on a dedicated 32-core VM, with all the changes. One drill measured both releases, through `--launcher`. Each run found its
+own peak, so the rates differ. No run broke a promise or saturated the machine, and the drill dropped no request.
+
+| | 0.3.0 | a94d2c1 | a94d2c1 | a94d2c1 with 665a555's change |
+|---|---|---|---|---|
+| Seed | 8121 | 8121 | 8122 | 8123 |
+| Peak; highest fixed rate that held | 13,925; 8,355 | 10,046; 6,028 | 11,619; 6,971 | 10,249; 6,149 |
+| Requests a second | 5,849 | 4,220 | 4,880 | 4,304 |
+| **Bystanders' failed requests** (target: none) | 7,800 | **0** | **0** | **0** |
+| All other failed reads and writes | 17,415 | 871 | 909 | 1,156 |
+| Reads of hostnames that no victim ever served: p99 in the worst 10 s | 30 s | 1.7 s | 6.7 s | Not measured. All reads' p99 was 6.0 s. |
+| Dark p50 / p99, s | 8.37 / 11.12 | 7.82 / 10.63 | 7.62 / 10.37 | 7.69 / 11.47 |
+
+The new edge's peak is 0.72 to 0.83 of the one run of 0.3.0, so it passed at a lower rate than the one at which 0.3.0 failed. Most of 0.3.0's failures came in the first 10 s.
+In the two sampled runs of the new edge, the proxy's threads took 62 to 79% of the core, and the compiler's 4 to 24%. The longest waits came while the compiler took 17 to 20%.
+
 ## Still open
 
-- **The target is still missed.** With all the changes, `app-mix-deaths-at-peak` itself failed 4,031 bystanders' requests, of 309,456 requests in all, at 3,868 a second. Nine in ten of
-  all failures came between 50 and 75 s. That was on the shared machine at a load average of 55 to 80, so it does not compare with the dedicated one's figures.
-  An earlier try ended before time 0, when a stall in the first step of the ramp left no rate that held.
+- **The margin is thin, and other work on the edges' core uses it up.** On a shared machine at a load average of 55 to 80, the same scenario failed 4,031 bystanders' requests
+  at 3,868 a second. Another run there (seed 8101, load about 50) failed 11,130 at 1,749 a second. In both, most failures came after 50 s.
 - Bystanders wait for seconds. The code for new connections and handshakes turns hot only at a death, and compiling it takes a quarter of the core.
   The drill's edges size their compiler's threads for the whole machine, and three compile the same code on one core.
 - **An edge past its peak does not shed load.** In three runs with the flags, the edges were confined after 10 s, while still compiling. They fell behind before any death, never
@@ -60,3 +77,4 @@ The seven pairs of 3 s ranged from 0.81 to 1.06×, on the shared machine. A few 
   lengthen the warm-up.
 - Once the wait nears the clients' timeout, they hang up on requests that have just been sent. Each hang-up closes a TLS connection to a box, which the next request must open
   again. In one run an edge's connections to boxes fell from 259 to 8, and its rate to a third. Refusing connections that have waited long is the first thing to try.
+  It was not built, since it would fail the bystanders that now only wait, unless its threshold were above 7 s.

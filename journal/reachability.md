@@ -45,6 +45,45 @@ moves then fall to the pace of a brown-out.
 
 With real processes, a box whose firewall began to reset new connections was served again elsewhere in 2 s.
 
+## A stall hid a cut box for 15 s
+
+On real processes and an 8-core VM, ten cut boxes had a p99 of 15.2 s. The simulator charges nothing for CPU, and had shown none of it.
+Edges that logged their judgement of their own slowness showed three causes. In each, the evidence outlived the slowness.
+
+| cause | seen as | now |
+|---|---|---|
+| Any slow moment stopped an edge's reports for 10 s | A stall of about a second silenced all three edges for 11 s | It waits twice as long as it was slow, and 10 s at most |
+| The share of slow handshakes fell only with new handshakes, which are rare | One slow handshake silenced an edge 80 s after its cold start | The share is dropped after 10 s without a slow one |
+| The average round trip, which sets an edge's patience, fell only with new pings | With the first two mended, a box still took 4.3 s to say that it was cut off | It also falls with time, but rises only with many slow answers |
+
+The 15.2 s run kept no such log, so its cause is inferred: its samples were at 1 to 3, 5, 8 and 14 to 15 s, as when reports pause once and then come together.
+
+To provoke it, 30 boxes were paused for 1 s, and one was cut off a second later, three times in a run. Each row is one run with seed 8151,
+2,000 hostnames and 1,000 requests a second, on a machine shared with other work. No healthy box gave up a slot.
+
+| edge | each cut box's dark p99, s | seconds in which the machine was saturated |
+|---|---|---|
+| Before | 14.6, 16.3, 15.1 | 0 |
+| The first two changes | 5.7, 5.9, 5.7 | 0 |
+| All three, two runs | 3.3, 5.6, 4.3; 3.1, 4.2, 5.3 | 77; 33 |
+
+Without a stall, the changes gain nothing. These are runs of `unreachable`, with 600 boxes, 200 in each process, on a dedicated 32-core VM.
+Figures are dark p99 in seconds, and "after" has the first two changes only. No run broke a promise, failed a bystander's request or made a stray move.
+
+| | seeds | before | after | target |
+|---|---|---|---|---|
+| Ten boxes. Four drills side by side, on 8, 8, 8 and 6 cores. | 8131 to 8134 | 3.97, 2.83, 2.77, 2.86 † | 3.03, 2.69, 2.76, 3.08 | 3 |
+| Ten boxes. Two drills side by side, on 16 cores each. | 8141, 8142 | | 2.82, 2.92 | 3 |
+| Then a pool of 200 | 8141, 8142 | | 7.11, 7.43 (at worst 8.26, 10.99) | 10 |
+
+† One healthy box was sealed in this run.
+
+In the last two rows a wrapper, given as `--launcher`, added `--threads=2` to each edge. Each thread keeps its own connections to each box, and the drill's
+relay spends two descriptors on each. With eight threads it had run out of them.
+
+**A machine that stays short of CPU still hides a cut box,** as intended. On 8 cores of a machine at a load average of about 100, ten boxes had a p99 of 27.6 s before, and
+16.1 s with all three changes (seed 7322, one run each, under different loads). One healthy box gave up its slots in the first run, and none in the second.
+
 ## What failed
 
 - **Slowness looked like loss.** With 600 real boxes on eight cores, three new edges timed out on their first handshakes and reported
