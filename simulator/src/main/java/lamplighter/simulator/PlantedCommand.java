@@ -34,8 +34,8 @@ final class PlantedCommand implements Callable<Integer> {
     @Parameters(arity = "0..1", paramLabel = "PREFIX", description = "Only the bugs whose names begin so.")
     private String prefix = "";
 
-    @Option(names = "--seeds", paramLabel = "N", description = "The most to try on each (default: 3000).")
-    private int seeds = 3000;
+    @Option(names = "--seeds", paramLabel = "N", description = "The most to try on each (default: 10000).")
+    private int seeds = 10_000;
 
     @Option(names = "--threads", paramLabel = "N", description = "Seeds at once (default: one for each core).")
     private int threads = Runtime.getRuntime().availableProcessors();
