@@ -35,6 +35,34 @@ needs a cgroup, or a seccomp filter on `setsid`, which would break daemons.
 **The price.** The chain of tools that starts an app grew from 6 to 10.5 ms of CPU. Looking for new sessions every 2 s raised the CPU of a quiet
 guard with 40 apps from 0.6% to 1.6% of a core, so a guard that is root or has cgroups looks every 10 s, which gave 1.0% (one minute each).
 
+## Lowered apps starved behind other programs
+
+At nice 10 an app ranks below every program on its machine, and not only below its agent. In `app-mix-deploy` on 8 saturated cores, which the apps share with
+edges and the drill, starts took 6.8 s at p90, against 2.2 s with 0.3.0 and 2.4 s at nice 0. Nearly every failed request was for the hottest app, on
+Python's stock server, which also suffered from [a connection for each request](relay-containment.md#an-app-that-cannot-accept-fast-enough).
+
+Seed 7361, on 8 cores of a shared machine whose load varied from about 20 to 160. The runs were one after another, so only large differences mean anything.
+
+| variant | failed of 95,000, each run |
+|---|---|
+| 0.3.0 | 0, 0, 0 |
+| Before | 7,480; 7,233 |
+| Apps at 0, level with the agent, which gives up its protection | 0; 564 |
+| Agent at -10, apps at 0 | 1,267 |
+| Apps at 10, every connection reused after a request without a body | 438 |
+| Apps at 10, reuse after a trial | 654 |
+| **Agent at -10, apps at 0, reuse after a trial** | 0 |
+
+On 8 cores of an idle machine, which the drill did not saturate, nothing failed with 0.3.0 (six runs), before (three), with the trial alone (three) or with both
+(six). Reads that met a handover took 5.9 to 7.8 s at p99 with 0.3.0, 3.2 to 3.7 s before, and 3.1 to 3.8 s with both. So the gain rests on one saturated run.
+
+An agent is raised only if it is root, leads its own session and has no cgroup. The guard's lead over apps is then what it was over the sessions that they begin.
+In the first test above no round of five had an overlap, and the least margin was 0.57 s.
+
+**What is left.** A move that holds a hot app's requests until they pass its share of `--max-requests`, here 12 s of them, ends in 503 `overloaded`.
+`site-loses-bucket` has no real apps, so neither change helps it. On 8 cores of a machine that was 98% busy (seed 7363, one run each) both releases
+collapsed, with 104,887 failed requests against 0.3.0's 115,046. But 81 healthy boxes were sealed, and none with 0.3.0. That is not traced.
+
 ## Processes that got away
 
 | way out | remedy |

@@ -44,6 +44,16 @@ The last column is inferred from the statuses; the changes were not run one at a
 A full listen queue drops the SYN, and the kernel repeats it only after a second. The box gives a dial 25 ms, doubling to 400 ms, and dials again
 for as long as requests wait. 200 requests at once to Python's single-threaded server took 2.4 and 2.7 s, against 13.8 and 13.7 s with 0.3.0 and 3.0 and 3.1 s with nginx.
 
+## An app that cannot accept fast enough
+
+A connection for each request costs Python's threaded server a new thread, which its accept loop waits for. On a saturated machine the apps in Python took
+0.74 cores where they had taken 0.43 with 0.3.0, and one that got 85 requests a second fell 30 s behind.
+
+Going back to reuse would bring back the errors above. So a box reuses without a promise only while the app's listen queue is full, only after requests without
+a body, and only once two connections have stayed open through 250 ms of idleness with none closing. The verdict lasts while requests wait. A server that
+passes and later closes a connection unannounced can cost a request, but only in that state. [The drill's figures](isolation.md#lowered-apps-starved-behind-other-programs)
+show each change alone. `bench/servers/compare.py` was not run again; `FullListenQueueTest` plays the servers that close without saying so.
+
 ## Shares
 
 | option | cost |
