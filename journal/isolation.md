@@ -61,7 +61,8 @@ In the first test above no round of five had an overlap, and the least margin wa
 
 **What is left.** A move that holds a hot app's requests until they pass its share of `--max-requests`, here 12 s of them, ends in 503 `overloaded`.
 `site-loses-bucket` has no real apps, so neither change helps it. On 8 cores of a machine that was 98% busy (seed 7363, one run each) both releases
-collapsed, with 104,887 failed requests against 0.3.0's 115,046. But 81 healthy boxes were sealed, and none with 0.3.0. That is not traced.
+collapsed, with 104,887 failed requests against 0.3.0's 115,046. But 81 healthy boxes were sealed, and none with 0.3.0. Boxes in the other sites, 200 to a process,
+lapsed 573 times because their agent did not run in time to beat, against twice with 0.3.0. What kept the agents busy is not traced.
 
 ## Processes that got away
 
