@@ -2,13 +2,16 @@ package lamplighter.simulator;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import lamplighter.drill.fleet.DrillFailure;
+import lamplighter.drill.record.RecordDir;
+import lamplighter.drill.report.Report;
 import lamplighter.drill.scenario.BadInput;
 import lamplighter.drill.scenario.Scenario;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -49,23 +52,32 @@ final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--edges", paramLabel = "N", description = "In place of the file's.")
     private @Nullable Integer edges;
 
+    @Option(names = "--out", paramLabel = "DIR", description = "Gets a record for each file. Default: out/model.")
+    private Path records = Path.of("out", "model");
+
     @Option(names = "--trace", description = "Prints the trace too.")
     private boolean trace;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         boolean kept = true;
         for (Path file : files) {
-            long began = System.nanoTime();
-            ScenarioRun.Report report = prepare(file, out).run();
-            out.printf(
-                    "%s, modelled in %d s%n",
-                    file, Duration.ofNanos(System.nanoTime() - began).toSeconds());
-            report.figures().forEach((name, value) -> out.printf("  %-20s %s%n", name, value));
-            out.printf(
-                    "  %-20s %s%n", "promises", report.violation() == null ? "kept" : "BROKEN " + report.violation());
-            kept &= report.violation() == null;
+            var dir =
+                    new RecordDir(records.resolve(file.getFileName().toString().replaceFirst("\\.json$", "")));
+            try {
+                ScenarioRun run = prepare(file, out);
+                dir.prepare();
+                Report report = run.run(dir);
+                report.save(dir);
+                report.printVerdict(dir, out);
+                kept &= report.promisesKept();
+            } catch (BadInput e) {
+                throw new ParameterException(spec.commandLine(), e.getMessage());
+            } catch (DrillFailure e) {
+                spec.commandLine().getErr().println(file + ": " + e.getMessage());
+                kept = false;
+            }
         }
         return kept ? 0 : 1;
     }
@@ -73,12 +85,12 @@ final class ScenarioCommand implements Callable<Integer> {
     private ScenarioRun prepare(Path file, PrintWriter out) {
         try {
             Scenario read = Scenario.read(file);
-            Scenario scenario = read.resized(
-                    requireNonNullElse(boxes, read.boxes()),
-                    requireNonNullElse(hostnames, read.hostnames()),
-                    requireNonNullElse(edges, read.edges()));
+            Scenario scenario = read.with(requireNonNullElse(seed, read.seed()), null, overrides)
+                    .resized(
+                            requireNonNullElse(boxes, read.boxes()),
+                            requireNonNullElse(hostnames, read.hostnames()),
+                            requireNonNullElse(edges, read.edges()));
             var wanted = new LinkedHashMap<>(scenario.settings());
-            wanted.putAll(overrides);
             String slots = wanted.remove("slots");
             Settings settings = Settings.DEFAULT;
             for (var setting : wanted.entrySet()) {
@@ -86,12 +98,9 @@ final class ScenarioCommand implements Callable<Integer> {
             }
             return new ScenarioRun(
                     scenario,
-                    requireNonNullElse(seed, scenario.seed()),
                     slots == null ? CatalogHead.DEFAULT_SLOTS : Integer.parseInt(slots),
                     settings,
                     trace ? line -> out.write(line + "\n") : null);
-        } catch (BadInput e) {
-            throw new ParameterException(spec.commandLine(), e.getMessage());
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), file + ": " + e.getMessage());
         }

@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import lamplighter.drill.record.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,34 +17,45 @@ class SimulateTest {
 
     private final StringWriter output = new StringWriter();
 
+    @TempDir
+    private Path records;
+
+    private int model(String file, String... args) {
+        return simulate(Stream.concat(Stream.of("scenario", file, "--out", records.toString()), Stream.of(args))
+                .toArray(String[]::new));
+    }
+
     private int simulate(String... args) {
         var writer = new PrintWriter(output);
         return Simulate.commandLine().setOut(writer).setErr(writer).execute(args);
     }
 
     @Test
-    void aScenarioPrintsItsFigures() {
-        assertThat(simulate("scenario", SMALL, "--hostnames", "60", "--set", "lease=12s"))
-                .isZero();
+    void aScenarioPrintsItsFigures() throws IOException {
+        assertThat(model(SMALL, "--hostnames", "60", "--set", "lease=12s")).isZero();
 
         assertThat(output.toString())
-                .containsPattern("dark time +p50 ")
-                .containsPattern("deaths +2 sealed by others, 0 of them false")
-                .containsPattern("promises +kept");
+                .containsPattern("dark +power_off of 1 boxes: p50 ")
+                .contains("0 healthy boxes were sealed", "no promise was broken");
+        var seals = Json.MAPPER
+                .readTree(records.resolve("small/report.json").toFile())
+                .path("seals");
+        assertThat(seals.path("total").asInt() - seals.path("by_itself").asInt())
+                .isEqualTo(2);
     }
 
     @Test
     void probesThroughAnEdgeThatLostPowerAreNotCountedAsDark() {
-        assertThat(simulate("scenario", "../scenarios/second-deaths.json", "--boxes", "30", "--hostnames", "60"))
+        assertThat(model("../scenarios/second-deaths.json", "--boxes", "30", "--hostnames", "60"))
                 .isZero();
 
         // They would count until the end of the run, at 85 s.
-        assertThat(output.toString()).containsPattern("dark time .* max 1?[0-9]\\.");
+        assertThat(output.toString()).containsPattern("headline .* dark max 1?[0-9]\\.");
     }
 
     @Test
     void aMisspeltSettingIsWrongUsage() {
-        assertThat(simulate("scenario", SMALL, "--set", "leese=4s")).isEqualTo(2);
+        assertThat(model(SMALL, "--set", "leese=4s")).isEqualTo(2);
         assertThat(output.toString()).contains("leese=4s is no setting");
     }
 
@@ -51,7 +64,7 @@ class SimulateTest {
         Path file = directory.resolve("bad.json");
         Files.writeString(file, Files.readString(Path.of(SMALL)).replace("power_off", "explode"));
 
-        assertThat(simulate("scenario", file.toString())).isEqualTo(2);
+        assertThat(model(file.toString())).isEqualTo(2);
         assertThat(output.toString()).contains("explode");
     }
 

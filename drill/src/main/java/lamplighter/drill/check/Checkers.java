@@ -3,6 +3,7 @@ package lamplighter.drill.check;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.stream.Stream;
 import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 
@@ -15,18 +16,21 @@ public final class Checkers {
     public Checkers(Run run, OwnershipHistory history) {
         deaths = new DeathsKnownInTime(run, history);
         orphans = new OrphansReboundInTime(run, history);
-        all = List.of(
-                new GenerationsOnlyRise(run, history),
-                new BindingsAreKept(run, history),
-                new OneOwnerAtATime(run, history),
-                new OnlyTheOwnerAnswers(run, history),
-                new CommitsCountOnce(run, history),
-                new BeatingBoxesLive(run, history),
-                new SealsAreFinal(run, history),
-                deaths,
-                orphans,
-                new OutagesMoveNothing(run, history),
-                new NothingElseBreaks(run, history));
+        all = Stream.of(
+                        new GenerationsOnlyRise(run, history),
+                        new BindingsAreKept(run, history),
+                        new OneOwnerAtATime(run, history),
+                        new OnlyTheOwnerAnswers(run, history),
+                        new CommitsCountOnce(run, history),
+                        new BeatingBoxesLive(run, history),
+                        new SealsAreFinal(run, history),
+                        deaths,
+                        orphans,
+                        new OutagesMoveNothing(run, history),
+                        new NothingElseBreaks(run, history))
+                .filter(checker ->
+                        !(checker instanceof CommitsCountOnce && run.setup().simulated()))
+                .toList();
     }
 
     public List<Checker> all() {

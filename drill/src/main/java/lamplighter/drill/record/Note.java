@@ -34,6 +34,7 @@ public sealed interface Note {
      * The run's conditions.
      *
      * @param attached whether someone else started the fleet, so that its counters need not start at 0
+     * @param simulated whether the simulator wrote the record; its answers carry no counts
      * @param boxesPerProcess the most boxes in one process, or 0 if not known
      * @param storeClockAhead what to take from the audit log's times to get the record's
      * @param clockTolerance how far the two clocks may differ after that
@@ -46,6 +47,7 @@ public sealed interface Note {
             int hostnames,
             List<String> edges,
             boolean attached,
+            boolean simulated,
             int boxesPerProcess,
             int boxesInOwnProcess,
             int probeOneIn,

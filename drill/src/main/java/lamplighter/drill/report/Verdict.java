@@ -34,9 +34,8 @@ final class Verdict {
                     "{/boxes_in_own_process} boxes in processes of their own, the rest up to {/boxes_per_process} in one");
         }
         line("machine", "{/machine/mean_load} of its CPU in use; saturated for {/machine/saturated_s} s");
-        line(
-                "start",
-                "all bound {/cold_start_s/total} s after the import began; a new edge serves in {/new_edge_s/max} s");
+        line("start", "all bound {/cold_start_s/total} s after the import began");
+        line("", "a new edge serves in {/new_edge_s/max} s");
         line("", "a new hostname is served {/new_hostname_s/from_command_start/p99} s after the command starts (p99)");
     }
 

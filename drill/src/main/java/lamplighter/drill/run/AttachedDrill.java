@@ -81,6 +81,7 @@ public record AttachedDrill(
                 hostnames.size(),
                 fleet.edges().stream().map(Attachment.Edge::name).toList(),
                 /* attached= */ true,
+                /* simulated= */ false,
                 0,
                 0,
                 fleet.probeOneIn(),

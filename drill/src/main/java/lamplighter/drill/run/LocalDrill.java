@@ -123,6 +123,7 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
                 scenario.hostnames(),
                 edges(fleet).stream().map(Edge::name).toList(),
                 /* attached= */ false,
+                /* simulated= */ false,
                 sizes.stream().reduce(1, Math::max),
                 (int) sizes.stream().filter(size -> size == 1).count(),
                 1,

@@ -40,7 +40,7 @@ final class Story {
 
     /** The same, but it ends at another time. */
     Story(double end) {
-        note(new Note.Setup("A story.", 1, Map.of(), 3, 1, List.of("edge"), false, 1, 3, 1, 1, 0, 2_000));
+        note(new Note.Setup("A story.", 1, Map.of(), 3, 1, List.of("edge"), false, false, 1, 3, 1, 1, 0, 2_000));
         note(new Note.Started(at(0))).note(new Note.Ended(at(end), 0)).note(new Note.Slots(Map.of(SHOP, 0)));
         beats("c", -10, end).claim(-5, "a", 1);
     }

@@ -87,8 +87,8 @@ public final class Trial {
         fleet.open();
         int hostnames = fleet.spec().hostnames() + HOSTNAMES_ADDED_LATER;
         var traffic = size == Size.SMALL
-                ? new Traffic(fleet, hostnames, random.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _, _) -> {})
-                : new Traffic(fleet, hostnames, 200, 1.1, 0.05, (_, _, _) -> {});
+                ? new Traffic(fleet, hostnames, random.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _) -> {})
+                : new Traffic(fleet, hostnames, 200, 1.1, 0.05, (_, _) -> {});
         new FaultSchedule(fleet, history, FAULTY_PERIOD).plan(someKindsOfFault(), random.between(4, 24));
         fleet.runFor(FAULTY_PERIOD);
         heal();

@@ -15,10 +15,13 @@ public final class Traffic {
         REQUEST_FAILED
     }
 
+    /** What a client sent. */
+    public record Request(EdgeMachine edge, String hostname, boolean write, long sentAt) {}
+
     /** Hears each answer. */
     @FunctionalInterface
     public interface Listener {
-        void answered(boolean write, long sentAt, Answer answer);
+        void answered(Request request, Answer answer);
     }
 
     private final SimulatedFleet fleet;
@@ -83,7 +86,7 @@ public final class Traffic {
                     world.counters().add(refusal);
                 }
             }
-            listener.answered(write, sentAt, answer);
+            listener.answered(new Request(edge, hostname, write, sentAt), answer);
         });
     }
 }

@@ -8,9 +8,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import lamplighter.drill.record.Note;
+import lamplighter.drill.record.ProbeSample;
 import lamplighter.drill.scenario.Action;
 import lamplighter.drill.scenario.Role;
 import lamplighter.drill.scenario.Scenario;
@@ -29,40 +30,47 @@ import lamplighter.simulator.kernel.Timeline;
 
 /** Carries out a scenario's events. */
 final class EventPlayer {
-    /** Of a larger event, a sample of about this many slots is probed. */
-    private static final int MOST_SLOTS_PROBED = 2000;
-
-    private static final Set<Action> FATAL =
-            Set.of(Action.POWER_OFF, Action.KILL, Action.RESTART, Action.RESTART_EMPTY);
-
     private final SimulatedFleet fleet;
     private final BucketHistory history;
     private final Traffic traffic;
-    private final DarkTimes darkTimes;
+    private final ScenarioRecord record;
+    private final Prober prober;
     private final Timeline timeline;
     private final SeededRandom random;
     private final List<Integer> slotsOfLastTargets = new ArrayList<>();
     private int hostnames;
+    private int faults;
 
-    EventPlayer(SimulatedFleet fleet, BucketHistory history, Traffic traffic, DarkTimes darkTimes) {
+    EventPlayer(SimulatedFleet fleet, BucketHistory history, Traffic traffic, ScenarioRecord record) {
         this.fleet = fleet;
         this.history = history;
         this.traffic = traffic;
-        this.darkTimes = darkTimes;
+        this.record = record;
+        this.prober = new Prober(fleet, history, record);
         this.timeline = fleet.world().timeline();
         this.random = fleet.world().forkRandom();
         this.hostnames = fleet.spec().hostnames();
     }
 
-    void perform(Event event) {
+    void perform(int index, Event event) {
         Duration length = Spans.ofSeconds(requireNonNullElse(event.forS(), 0.0));
         switch (event.action()) {
-            case STORE_THROTTLE -> fleet.store().throttle(event.maxRps(), length);
-            case STORE_RESTART -> fleet.store().goAway(length, false);
+            case STORE_THROTTLE -> {
+                timeline.after(length, note(index, event, Role.STORE, "store", 0));
+                fleet.store().throttle(event.maxRps(), length);
+            }
+            case STORE_RESTART -> {
+                timeline.after(length, note(index, event, Role.STORE, "store", 0));
+                fleet.store().goAway(length, false);
+            }
             case JOIN -> {
                 String pool = requireNonNullElse(
                         event.pool(), fleet.boxes().getFirst().pool());
-                stagger(event, event.count(), _ -> fleet.addBox(pool, 1));
+                stagger(
+                        event,
+                        event.count(),
+                        _ -> note(index, event, Role.BOX, fleet.addBox(pool, 1).name(), 0)
+                                .run());
             }
             case ADD_HOSTNAMES -> {
                 hostnames += event.count();
@@ -73,17 +81,16 @@ final class EventPlayer {
                                         .toList(),
                                 false);
             }
-            case REMOVE_HOSTNAMES -> fleet.operator().remove(names(Math.min(hostnames, event.count())));
+            case REMOVE_HOSTNAMES -> {
+                List<String> names = names(Math.min(hostnames, event.count()));
+                record.note(new Note.Catalog(record.now(), record.now(), List.of(), names));
+                fleet.operator().remove(names);
+            }
             default -> {
                 List<Machine> targets = pick(requireNonNull(event.target(), () -> event.action() + " needs a target"));
-                double atOnce = targets.size() / Math.max(1, event.spreadS() / 10);
-                int oneIn = 1
-                        + (int) (atOnce
-                                * history.roster().slots()
-                                / fleet.boxes().size()
-                                / MOST_SLOTS_PROBED);
+                int oneIn = probeOneIn(event, targets);
                 slotsOfLastTargets.clear();
-                stagger(event, targets.size(), i -> strike(targets.get(i), event, length, oneIn));
+                stagger(event, targets.size(), i -> strike(targets.get(i), index, event, length, oneIn));
             }
         }
     }
@@ -95,19 +102,44 @@ final class EventPlayer {
                         Spans.ofSeconds(event.spreadS() * (i + random.nextDouble()) / count), () -> step.accept(i)));
     }
 
-    private void strike(Machine target, Event event, Duration length, int oneIn) {
+    /** Of a large blow, a sample. Where a slot has dozens of hostnames, about two of them stand for it. */
+    private int probeOneIn(Event event, List<Machine> targets) {
+        boolean isOutage = event.action() == Action.CUT_BUCKET
+                && targets.size() == fleet.boxes().size();
+        if (!event.action().darkens() || isOutage || !targets.stream().allMatch(BoxMachine.class::isInstance)) {
+            return 0;
+        }
+        double atOnce = targets.size() / Math.max(1, event.spreadS() / 10);
+        return Math.max(
+                ProbeSample.oneIn(
+                        (long) (atOnce * hostnames / fleet.boxes().size()),
+                        fleet.edges().size()),
+                hostnames / history.roster().slots() / 2);
+    }
+
+    /** Records a fault, and gives what records its end. */
+    private Runnable note(int index, Event event, Role role, String node, int oneIn) {
+        int id = faults++;
+        record.note(new Note.Fault(id, index, record.now(), event.action(), role, node, oneIn));
+        return () -> record.note(new Note.Lifted(id, record.now()));
+    }
+
+    private void strike(Machine target, int index, Event event, Duration length, int oneIn) {
         fleet.world().trace("FAULT", () -> event.action() + " " + target);
+        Runnable lift = note(index, event, target instanceof BoxMachine ? Role.BOX : Role.EDGE, target.name(), oneIn);
         if (target instanceof BoxMachine box) {
             box.agent().wouldServe().forEach(tenure -> slotsOfLastTargets.add(tenure.slot()));
-            if (FATAL.contains(event.action())
-                    || event.action() == Action.PAUSE
-                    || event.action() == Action.CUT_EDGES) {
-                darkTimes.watch(box, oneIn, FATAL.contains(event.action()));
-            }
+            prober.probe(
+                    box, oneIn, length.isZero() ? Long.MAX_VALUE : fleet.world().now() + length.toNanos());
+        }
+        boolean restarts = event.action().hitsProcess() && event.action() != Action.PAUSE;
+        if (!restarts) {
+            timeline.after(length, lift);
         }
         Runnable comeBack = () -> {
             if (!length.isZero()) {
                 timeline.after(length, target::start);
+                timeline.after(length, lift);
             }
         };
         switch (event.action()) {
@@ -131,7 +163,7 @@ final class EventPlayer {
         List<Machine> all = List.copyOf(target.role() == Role.BOX ? fleet.boxes() : fleet.edges());
         List<Machine> eligible = all.stream()
                 .filter(machine -> machine.process().isAlive())
-                .filter(machine -> target.pool() == null || machine.pool().equals(target.pool()))
+                .filter(machine -> target.covers(machine.pool()))
                 .toList();
         IntStream slots = switch (target.pick()) {
             case RANDOM -> IntStream.empty();
@@ -150,9 +182,7 @@ final class EventPlayer {
             }
         });
         ordered.addAll(random.someOf(eligible, eligible.size()));
-        return ordered.stream()
-                .limit(target.count() > 0 ? target.count() : Math.round(target.share() * eligible.size()))
-                .toList();
+        return ordered.stream().limit(target.among(eligible.size())).toList();
     }
 
     /** The newest hostnames. */

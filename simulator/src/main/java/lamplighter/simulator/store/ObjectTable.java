@@ -38,6 +38,17 @@ public final class ObjectTable {
         void damaged(String key, @Nullable StoredObject after);
     }
 
+    /** Sees every put and delete as the store's log would. */
+    public interface Log {
+        /** @param write null for a delete; {@code after} is then null, as it is for a put that was refused */
+        void decided(
+                Uplink writer,
+                String key,
+                @Nullable Write write,
+                @Nullable StoredObject before,
+                @Nullable StoredObject after);
+    }
+
     private static final int PAGE_SIZE = 1000;
     private static final int TRACED_BYTES = 400;
     private static final long START_MILLIS =
@@ -49,6 +60,7 @@ public final class ObjectTable {
     private final Map<String, StoredObject> objects = new HashMap<>();
     private final NavigableSet<String> keys = new TreeSet<>();
     private final List<Watcher> watchers = new ArrayList<>();
+    private Log log = (_, _, _, _, _) -> {};
     private long clockOffsetMillis;
     private long clockSteppedAt = Long.MIN_VALUE;
     private long highestOffsetMillis;
@@ -63,6 +75,10 @@ public final class ObjectTable {
 
     public void watch(Watcher watcher) {
         watchers.add(watcher);
+    }
+
+    public void logTo(Log newLog) {
+        log = newLog;
     }
 
     public @Nullable StoredObject peek(String key) {
@@ -127,12 +143,14 @@ public final class ObjectTable {
                 : before.tag().equals(write.replaces());
         if (!allowed) {
             world.trace("bucket", () -> "refuses " + writer + "'s put of " + write.key());
+            log.decided(writer, write.key(), write, before, null);
             return new PutResult.Refused();
         }
         var after = StoredObject.of(write.body(), stamp(), shows(StoreQuirk.OPAQUE_TAGS));
         world.trace("bucket", () -> "applies " + writer + "'s put of " + write.key() + " " + excerpt(write.body()));
         world.imprint(after.tag().hashCode());
         set(write.key(), after);
+        log.decided(writer, write.key(), write, before, after);
         watchers.forEach(watcher -> watcher.written(writer, write.key(), before, after));
         return new PutResult.Applied(after.tag(), date());
     }
@@ -142,6 +160,7 @@ public final class ObjectTable {
         if (before != null) {
             world.trace("bucket", () -> "applies " + writer + "'s delete of " + key);
             set(key, null);
+            log.decided(writer, key, null, before, null);
             watchers.forEach(watcher -> watcher.written(writer, key, before, null));
         }
         return new DeleteResult.Deleted();

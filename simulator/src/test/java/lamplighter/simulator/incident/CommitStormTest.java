@@ -21,7 +21,7 @@ class CommitStormTest extends Incident {
         runFor(40);
         fleet.store().throttle(BUDGET, FOR_GOOD);
         long usual = lifeOf(owner()).lastBeat().leaseMillis();
-        new Traffic(fleet, APPS, 3 * BUDGET, 0, 1, (_, _, _) -> {});
+        new Traffic(fleet, APPS, 3 * BUDGET, 0, 1, (_, _) -> {});
 
         for (int second = 0; second < 60; second++) {
             runFor(1);

@@ -102,7 +102,7 @@ class PartialLossTest extends Incident {
     @Test
     void aLargePoolStaysUnreachableWhileItsLinksAreGivenUpAndRedialled() {
         open(150, 2, 300, Settings.DEFAULT);
-        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _, _) -> {});
+        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _) -> {});
         List<BoxMachine> pool = poolOf(owner());
         lose(Loss.BOTH_WAYS, fleet.edges(), pool);
 
@@ -128,7 +128,7 @@ class PartialLossTest extends Incident {
     @Test
     void edgesThatAreOnlySlowCauseNoStormOfHandshakesOrMoves() {
         open(100, 3, 300, Settings.DEFAULT);
-        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _, _) -> {});
+        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _) -> {});
         runFor(5);
         claimsBefore = count(Event.CLAIMED);
         int linksBefore = edge().linksOpened();
@@ -166,7 +166,7 @@ class PartialLossTest extends Incident {
         poolOf(owner()).forEach(box -> box.slowLinks(seconds(1), seconds(1), seconds(12)));
         fleet.boxes().forEach(box -> box.slowLinks(seconds(0.2), seconds(0.2), seconds(14)));
         IntStream.range(0, 3).forEach(i -> fleet.addEdge("edge-" + i, owner().pool()));
-        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _, _) -> {});
+        var _ = new Traffic(fleet, 300, 100, 0.5, 0, (_, _) -> {});
 
         runFor(40);
 
@@ -202,7 +202,7 @@ class PartialLossTest extends Incident {
 
     private void openWithTraffic(int edges) {
         open(18, edges, HOSTNAMES, Settings.DEFAULT);
-        var _ = new Traffic(fleet, HOSTNAMES, 60, 0.5, 0, (_, _, _) -> {});
+        var _ = new Traffic(fleet, HOSTNAMES, 60, 0.5, 0, (_, _) -> {});
         runFor(5);
         claimsBefore = count(Event.CLAIMED);
     }

@@ -91,7 +91,7 @@ class SilentBoxTest extends Incident {
     void healthyBoxesAreNeverSuspectedHoweverFarAway() {
         open(9, 3, 30, Settings.DEFAULT);
         fleet.boxes().getFirst().slowLinks(seconds(0.15), seconds(0.15), FOR_GOOD);
-        var _ = new Traffic(fleet, 30, 20, 1, 0, (_, _, _) -> {});
+        var _ = new Traffic(fleet, 30, 20, 1, 0, (_, _) -> {});
         runFor(30);
         long whileLearning = count(Event.BOX_SUSPECTED);
         runFor(120);
