@@ -129,8 +129,12 @@ final class EventPlayer {
         Runnable lift = note(index, event, target instanceof BoxMachine ? Role.BOX : Role.EDGE, target.name(), oneIn);
         if (target instanceof BoxMachine box) {
             box.agent().wouldServe().forEach(tenure -> slotsOfLastTargets.add(tenure.slot()));
-            prober.probe(
-                    box, oneIn, length.isZero() ? Long.MAX_VALUE : fleet.world().now() + length.toNanos());
+            if (oneIn > 0) {
+                prober.probe(
+                        box,
+                        oneIn,
+                        length.isZero() ? Long.MAX_VALUE : fleet.world().now() + length.toNanos());
+            }
         }
         boolean restarts = event.action().hitsProcess() && event.action() != Action.PAUSE;
         if (!restarts) {

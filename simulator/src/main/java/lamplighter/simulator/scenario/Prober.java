@@ -1,15 +1,18 @@
 package lamplighter.simulator.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static lamplighter.simulator.kernel.Timeline.MILLISECOND;
 
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.ProbeSample;
 import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.ownership.Tenure;
 import lamplighter.simulator.check.BucketHistory;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.EdgeMachine;
@@ -24,8 +27,10 @@ final class Prober {
     private static final long RESEND_GAP = 1000 * MILLISECOND;
 
     private static final int MOST_UNANSWERED = 3;
+    private static final Duration LATE_CLAIM = Duration.ofSeconds(2);
 
     private final SimulatedFleet fleet;
+    private final BucketHistory history;
     private final ScenarioRecord record;
     private final Map<Integer, List<Row>> rowsBySlot;
     private int probes;
@@ -67,20 +72,29 @@ final class Prober {
 
     Prober(SimulatedFleet fleet, BucketHistory history, ScenarioRecord record) {
         this.fleet = fleet;
+        this.history = history;
         this.record = record;
         rowsBySlot = history.catalog().liveRows().stream().collect(Collectors.groupingBy(Row::slot));
     }
 
-    /** To be called just before the box is struck. One in so many hostnames is probed. */
+    /** One in so many hostnames is probed, of the slots that are bound to the box now or by a claim that is on its way. */
     void probe(BoxMachine box, int oneIn, long faultEnds) {
-        for (Tenure tenure : box.agent().wouldServe()) {
-            for (Row row : rowsBySlot.getOrDefault(tenure.slot(), List.of())) {
-                for (EdgeMachine edge :
-                        ProbeSample.includes(row.hostname(), oneIn) ? fleet.edges() : List.<EdgeMachine>of()) {
-                    var probe = new Probe(edge, row.hostname(), tenure.generation(), faultEnds);
-                    fleet.world().timeline().at(fleet.world().now() + ++probes % 100 * MILLISECOND, probe::send);
-                }
+        var slots = new HashSet<Integer>();
+        Runnable probeNewSlots = () -> rowsBySlot.forEach((slot, rows) -> {
+            IncarnationHistory owner = history.owner(slot);
+            if (owner != null && owner.agent().machine() == box && slots.add(slot)) {
+                long generation = requireNonNull(history.binding(slot)).generation();
+                rows.stream()
+                        .filter(row -> ProbeSample.includes(row.hostname(), oneIn))
+                        .forEach(row -> fleet.edges()
+                                .forEach(edge -> start(new Probe(edge, row.hostname(), generation, faultEnds))));
             }
-        }
+        });
+        probeNewSlots.run();
+        fleet.world().timeline().after(LATE_CLAIM, probeNewSlots);
+    }
+
+    private void start(Probe probe) {
+        fleet.world().timeline().at(fleet.world().now() + ++probes % 100 * MILLISECOND, probe::send);
     }
 }

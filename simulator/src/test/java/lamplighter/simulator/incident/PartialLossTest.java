@@ -149,7 +149,7 @@ class PartialLossTest extends Incident {
     @Test
     void aMomentOfSlownessDoesNotHideABoxThatIsCutOffAfterIt() {
         open(60, 3, 300, Settings.DEFAULT);
-        var _ = new Traffic(fleet, 300, 600, 0.5, 0, (_, _, _) -> {});
+        var _ = new Traffic(fleet, 300, 600, 0.5, 0, (_, _) -> {});
         runFor(2);
         fleet.edges().forEach(edge -> edge.slowLinks(seconds(0.3), seconds(0.3), seconds(1)));
         runFor(2);
