@@ -71,3 +71,10 @@ With the read counted in the period, the longest of 18 was 3.7 s.
 - 75057746 and 75059785: the store's clock steps back by two minutes just before a box's last beat. That looks like a beat that was put back, which must be watched for 20 s. Sealing sooner would be unsafe if it had been.
 - 73500216: nearly all of 600 boxes are dead when an outage ends in a brown-out. The few that are left read and seal 256 beats at a time, and the last seals come about 15 s after the return.
 - In 75500156, seven boxes were standbys for nearly every slot, because all others were late just then. In one draw they took over 40 s to claim them. Why they were so slow was not traced.
+
+## Campaigns
+
+At bd3ac0a, 10,000 small seeds (from 78000001) and 85 reference seeds (from 78500001) had no failure. Nor had 88 reference seeds (from 77500001) of a run that was stopped early, on the protocol of 4ad79c8.
+Up to 2% of reference seeds failed before, so these 173 do not show that none does now.
+
+All 33 planted bugs were caught. The new fault redrew the seeds, and `03-leftover-inherited` is now first caught by seed 4412, so the search goes to 10,000 seeds and not 3,000.
