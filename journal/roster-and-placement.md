@@ -43,7 +43,7 @@ separate machines. The cost is edges × boxes connections, and a new edge must o
 ## What went wrong
 
 - **A cold start placed everything on half the fleet.** Wardens change as boxes join, and a new one thought that joins had
-  ended. Minutes of rebalancing followed. It now waits while any joiner is listed (646c9ea).
+  ended. Minutes of rebalancing followed. It now waits while any joiner is listed (5ea544f).
 - **3,000 joiners filled the throttle.** Each saw an empty roster, and so beat and polled as if the fleet were tiny. The
   modelled cold start took 69 s and broke the 60 s promise. Joiners now state the longest lease: 53 s (bdf4bd3).
 - **Heirs that were already dead.** With a death every second, about 1% of orphans went to a box that had died unnoticed,
