@@ -39,7 +39,17 @@ The simulator at the full size, and real processes at a fifth of it, agree:
 | Real processes, seeds 8101 to 8103 (before: ee5abff) | 26.2, 30.7, 30.3 | 21.2, 26.3, 23.0 |
 
 The drills alternated on a dedicated VM of 32 cores, with 600 boxes, 100 to a process, 1,638 hostnames, 3 edges, 800 requests a second, `budget=600` and a store that took 600. A pool lost power, and 12 s later
-`slow_bucket` added 2.7 s to every box's calls for 2 s. No promise broke, no healthy box was sealed, and only the victims' hostnames moved. 3,000 real boxes were not run again.
+`slow_bucket` added 2.7 s to every box's calls for 2 s. No promise broke, no healthy box was sealed, and only the victims' hostnames moved.
+
+On separate VMs, 2,994 boxes were then run [as before](release-measurements.md#the-growth-size-on-separate-vms), once, with the product of 4c6999f (seed 8231):
+
+| | 22 deaths: dark p50 / p99; lost | site: all rebound | site: dark p50 / p99; lost | all bound | bucket requests a second; throttled in all |
+|---|---|---|---|---|---|
+| Before (24 deaths) | 9.16 / 11.13; 0.81 | 31.6 | 13.7 / 29.2; 9.80 | 59.9 | 1,674; 19,215 |
+| After | 8.65 / 10.49; 1.24 | **18.7** | 13.0 / 16.8; 3.58 | 51.5 | 1,628; 1,516 |
+
+No promise broke, no healthy box was sealed and no bystander failed. 29 hostnames moved from a healthy box. Whether this run's store stalled was not looked at, and its machine never saturated,
+so some of the gain may be luck. The witnessed run was not repeated.
 
 **What is left.** The store is full for most of a site's failover, and heirs' reads of the roster take a large part of it. The targets of 18 s, and 10 s with witnesses, need fewer requests and not better pacing.
 Serving after an outage is not touched: it needs no claim. The simulator has all 600 boxes serving 1.4 s after the return, so it does not show what takes 3.2 to 5.9 s on real processes.
