@@ -1,11 +1,16 @@
 """What is promised of apps that are restarted, moved, prepared or sick."""
 
+import math
+
 from audit.entries import Activity, Preparation, Request
 from audit.judging.check import Findings
 from audit.judging.history import History
 
-# The audit's `--hang-timeout`, two failed starts, and a wide margin. The documents give no figure.
+# The audit's `--hang-timeout`, and a wide margin. The documents give no figure.
 CURED_S = 18
+# The documents' 7.5 s of pauses between five failed starts, and the audit's allowance for the starts and the move.
+MOVED_S = 12
+PREPARE_LEAD_S = 3
 
 
 def restarts_end_the_run(history: History) -> Findings:
@@ -34,9 +39,14 @@ def moves_reach_their_box(history: History) -> Findings:
 def sick_apps_are_cured(history: History) -> Findings:
     """An app that hangs is restarted, and one that does not start is tried elsewhere, with no operator."""
     for fault in history.incidents("hang", "sick") + history.incidents("no-start", "sick"):
-        for request in history.all(Request):
-            sick = history.setup.hostnames.get(request.hostname) == fault.node
-            if sick and fault.began + CURED_S <= request.sent <= fault.ended:
+        own = (one for one in history.all(Request) if history.setup.hostnames.get(one.hostname) == fault.node)
+        requests = [one for one in own if fault.began <= one.sent <= fault.ended]
+        due = fault.began + CURED_S
+        if fault.kind == "no-start":  # Its box learns of it only when a request has it start the app.
+            first = min((one.sent for one in requests if one.status != 200), default=math.inf)
+            due = first + MOVED_S + (PREPARE_LEAD_S if history.setup.prepare else 0)
+        for request in requests:
+            if due <= request.sent:
                 yield None if request.status == 200 else f"{request} came long after {fault}"
 
 
