@@ -121,3 +121,20 @@ The machine as a whole was never saturated, but the drill fell behind or dropped
 
 These runs do not show the cause. [Deaths at peak](deaths-at-peak.md) traces it, and measures the changes to the edge that followed (4b185f3 to 3af405c).
 Every run on this page is older than those changes.
+
+## Deaths with real apps (a03e1a4)
+
+`app-mix-deaths`, unchanged: ten of 30 boxes lose power within 55 s. The first pair's VM waited much for its host's CPUs.
+
+| | 0.3.0 | | | pooled | a03e1a4 | | | pooled |
+|---|---|---|---|---|---|---|---|---|
+| Seed | 8241 | 8242 | 8243 | | 8241 | 8242 | 8243 | |
+| Dark beyond the app's start: p50 | 8.15 | 8.04 | 8.00 | 8.12 | 7.01 | 7.25 | 6.84 | 7.02 |
+| p99 (target 8.3) | 10.84 | 11.07 | 8.73 | 10.84 | 10.86 | **15.07** | 8.50 | **10.89** |
+| Max | 12.15 | 12.41 | 10.44 | 12.41 | 14.46 | 15.41 | 10.08 | 15.41 |
+| Victims' failed reads and writes | 3,718 | 2,974 | 3,178 | 9,870 | 249 | 196 | 182 | 627 |
+| Lost | 8.00 | 7.84 | 7.87 | 7.91 | 0.54 | 0.52 | 0.45 | 0.50 (−94%) |
+| CPU seconds of the whole run | 835 | 651 | 722 | | 869 | 831 | 882 | |
+
+No bystander failed. The median is a second better, and the tail is not. The worst samples are near two leases, which fits an heir that was dead too, and not yet sealed;
+with a third of the fleet dying in under a minute that is common. These runs' records were not kept, so that was not confirmed.
