@@ -60,4 +60,4 @@ Release 0.1.0 (4bc8481) made a store's directory and a bucket: 2,593 hostnames i
   process table, and their boxes had the same name, bucket and endpoint. So one box took the other's apps for its own leftovers, and killed them.
   Each fleet then got its own process table, and [the docs](../docs/apps.md#how-it-finds-an-apps-processes) state the condition.
 - **On a machine with only loopback**, every command that uses the bucket prints a warning from Netty about a missing hardware address. It is harmless, and is not mended.
-- **Just after `recover`**, `status` showed no dark hostname while its table of pools still counted 0 slots (seen at 665a555). It was not traced.
+- **Just after `recover`**, `status` showed no dark hostname while its table of pools still counted 0 slots (seen at 665a555). Both were right: the first is from the bindings, and the table from beats that were a second old.
