@@ -12,6 +12,8 @@ ROUTE_LAG_S = 20
 HOLD_S = 25 * 0.995
 READ_RETRIES = 2
 KILLED_S = 0.5
+# These give no cause to kill an app in the middle of a reply.
+SPARING = ("drain", "terminate", "brown-out", "backup")
 # An edge that has lost the bucket for this long, by its last read before that, gives up on its catalog.
 CUT_OFF_S = 15 - 3
 HELD_REASONS = ("moving", "not-owner", "stale-catalog", "lease-lapsed", "bucket-away", "starting")
@@ -115,10 +117,11 @@ def nothing_leaks_to_apps(history: History) -> Findings:
 
 
 def _died_answering(history: History, request: Request) -> bool:
-    """Whether the app answered and then did no more, while its box or the bucket was under a fault."""
+    """Whether the app answered and then did no more, while its box or the bucket was under a fault that can kill it."""
     lines = history.all(Activity)
     for answer in (line for line in lines if line.request == request.id and line.what == "answer"):
         faults = history.troubles(answer.box, answer.at, answer.at) + history.troubles(STORE, answer.at, answer.at)
-        if faults and all(line.at < answer.at + KILLED_S for line in lines if line.run == answer.run):
+        ended = all(line.at < answer.at + KILLED_S for line in lines if line.run == answer.run)
+        if ended and any(fault.kind not in SPARING for fault in faults):
             return True
     return False

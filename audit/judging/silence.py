@@ -12,16 +12,24 @@ from audit.judging.history import History
 SUSPECTED_S = 1.5
 # A request that is sent just before the seal may arrive after it.
 ARRIVAL_S = 0.5
+# For an edge to hear of a claim.
+FOLLOWED_S = 1
 HANDED_OVER_S = 8
 DEATHS = ("death", "site-loss")
 
 
 def requests_wait_for_a_silent_box(history: History) -> Findings:
-    """From the suspicion until the seal, a request waits and is served. Under `orphan-wait`, so are later ones."""
+    """From the suspicion until the seal, a request waits and is served. Under `orphan-wait`, so are later ones.
+
+    A short lease may leave no such time. The requests that follow the heir's claim are then judged.
+    """
     waits = history.setup.seconds("orphan-wait", 0) > 0
     for fault, tenure, request in _victims(history, "power-off", *DEATHS):
         until = math.inf if waits else tenure.owner.sealed_at - ARRIVAL_S
-        if fault.began + SUSPECTED_S <= request.sent <= until:
+        since = fault.began + SUSPECTED_S
+        if until <= since:
+            since, until = max(since, tenure.ended + FOLLOWED_S), math.inf
+        if since <= request.sent <= until:
             yield None if request.status == 200 else f"{request} came {request.sent - fault.began:.1f} s after {fault}"
 
 

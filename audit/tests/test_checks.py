@@ -94,6 +94,12 @@ BROKEN: Cases = {
     one_server.claims_follow_a_release_or_a_seal: {"a standby is early": instead(CLAIM, replace(CLAIM, at=107))},
     silence.requests_wait_for_a_silent_box: {
         "refused before the seal": doctored(DEFAULTS, refused(sound.WAITED), without=(SETUP, sound.WAITED)),
+        "refused after the heir's claim, with no time to wait before it": doctored(
+            DEFAULTS,
+            replace(sound.FAST_SEAL, at=-349),
+            refused(read(-346, "cart", "", 0)),
+            without=(SETUP, sound.FAST_SEAL),
+        ),
         "sent to the dead box": instead(sound.WAITED, replace(sound.WAITED, status=502)),
         "an orphan is refused under orphan-wait": doctored(refused(read(-347.6, "cart", "", 0))),
     },
@@ -270,6 +276,9 @@ BROKEN: Cases = {
         "a reply is cut off, and no app died giving it": doctored(CUT_OFF),
         "a reply is cut off, and its app runs on": doctored(CUT_OFF, LAST_ANSWER, replace(OLD_RUN, at=101)),
         "a reply is cut off by a healthy box": doctored(CUT_OFF, replace(LAST_ANSWER, box="box-1")),
+        "a reply is cut off by a planned stop": doctored(
+            CUT_OFF, replace(LAST_ANSWER, box="box-1"), Fault("terminate", "box-1", 99, 102)
+        ),
         "a dying box leaves a client hanging": doctored(replace(CUT_OFF, text="TimeoutError()"), LAST_ANSWER),
         "an undocumented status": doctored(failed(105, "GET", 500)),
     },
