@@ -37,6 +37,8 @@ under a fault other than a drain, SIGTERM or brown-out. That is an excuse which 
 **No time to wait.** The check judged requests from 1.5 s after a death until just before the seal. Both seals came within 1.1 s, so there were none.
 In that case it now judges those that follow the heir's claim: 1,108 in that run.
 
+The first two replacements were reviewed by two others, and the narrowed excuse and the third by one.
+
 ## Checks that were added
 
 | check | why | shown to fail by |

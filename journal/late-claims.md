@@ -87,4 +87,9 @@ With the read counted in the period, the longest of 18 was 3.7 s.
 At bd3ac0a, 10,000 small seeds (from 78000001) and 85 reference seeds (from 78500001) had no failure. Nor had 88 reference seeds (from 77500001) of a run that was stopped early, on the protocol of 4ad79c8.
 Up to 2% of reference seeds failed before, so these 173 do not show that none does now.
 
+On the protocol of dae302d, 10,000 small seeds (from 79000001) had no failure. Of 48 reference seeds (from 79500001; two more were stopped unfinished), **79500009 missed `ReboundIn60`, and is not mended.**
+It has 16,384 slots. One site is cut off, a brown-out begins, and as that site returns a second is cut off and every edge dies. A box that has just rejoined is the heir of an orphan from the first cut.
+It spends its few calls a second on slots that are still held by others: 26 of its last 28 tries. Nothing tells it which of its slots are orphans. Trying those first, or not giving unclaimed orphans
+to a newcomer, should mend it; neither was built.
+
 All 33 planted bugs were caught. The new fault redrew the seeds, and `03-leftover-inherited` is now first caught by seed 4412, so the search goes to 10,000 seeds and not 3,000.
