@@ -54,6 +54,34 @@ Release 0.1.0 (4bc8481) made a store's directory and a bucket: 2,593 hostnames i
 - A killed agent's hostname was served again after 1.0 s, and a frozen one's after 6.7 s. Every count was right after both.
 - The format rose to 2, and 0.1.0 then refused the bucket.
 
+## The soak
+
+Three drills of a full hour, each on a VM of 8 cores of its own, with the product of dae302d. None broke a promise or sealed a healthy box.
+
+| | `soak` as it is | with all five new settings, `witness-lease=1s` | with real apps |
+|---|---|---|---|
+| Boxes | 600; 102 in processes of their own | 90 | 21, with 120 apps and 90 long requests open |
+| Restarts, pauses, drains | 20, 20, 60 | 15, 15, 45 | 5, 5, 10 |
+| Seed | 231330561 | 960745940 | 505497843 |
+| Requests; failed | 7,200,000; **15,295** | 3,600,000; 144, all writes | 1,079,999; 61, and 44 of the victims' long ones |
+| Machine saturated | 48 s | 6 s | 1 s |
+| Pauses of 12 s: dark p50 / p99 | 6.84 / 7.30 | 1.41 / 1.92 | 7.88 / 27.43 |
+| Outage of 22 s: reads failed; all served again | 11,898; **44.4 s** | 0; 3.2 s | 8; 2.8 s |
+| Grew, of 18 measures | Descriptors in 2 boxes of 82, by up to 27 | The same in 2 of 73 | PSS in one box of 17, by 11 MB, and one edge of 3, by 19 MB |
+
+- **At 600 boxes, the 22 s outage overloaded the machine.** All but about 30 failures came in the minute after it began, 6,212 of them bystanders'. The edges held 42,000 reads, the drill fell 8.6 s behind,
+  and 4,300 requests were refused as `unreachable`. Over the run, 638 slots were handed over as unreachable though no path was cut. The same outage was not soaked on a larger machine.
+- The 27 s with real apps is of a pause that began 5 s before that outage. With witnesses, 141 of the failed writes were in it, and 62 slots were handed over as unwell, which was not traced.
+- The descriptors' medians did not rise. The growth in PSS was not traced; no live heap was flagged.
+
+## The tests
+
+`.ci/run` passed on a fresh clone of e929f24, in 14 minutes with its installs and the models.
+
+An earlier `bin/test`, of 110f38e, ran beside three audits and a 600-box drill, at a load average of 100 to 140. It failed `EdgeIT.theHeapIsGivenBackEvenIfTheCollectorWouldNeverMarkIt`.
+Giving the heap back takes about eight collections, the test turns the periodic one off, and its one client sets their pace. In a run with the collector's log, at a load of about 80, they were
+up to 27 s apart, and the test passed with seconds to spare. The shipped edge collects after 15 s without one. The test was not changed, and can fail on a starved machine.
+
 ## What went wrong
 
 - **One reproduction failed in a rehearsal** at 0c0ccb8, with 34 answers lost. The fault was the rehearsal's. Two fleets had separate network namespaces and one
