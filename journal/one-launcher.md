@@ -48,6 +48,8 @@ It did not get shorter. Counted with comments and imports:
 | The simulator's scenarios | 673 | 587 | 574 |
 | All | 11,244 | 12,947 | 13,190 |
 
+The audit has since gained a phase and four checks, which are not counted here.
+
 The guess beforehand was about 100 lines fewer. The 415 lines that left the scripts came back as 473 of Java and 183 of client: the pipe has two ends, and a
 launcher that no longer knows of scenarios needs a class that does. What was gained is that a fault means one thing everywhere. A large cut in the rest
 of the drill would mean dropping a feature, such as peak load, or attach mode without a store's log.

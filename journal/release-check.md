@@ -74,9 +74,14 @@ Three drills of a full hour, each on a VM of 8 cores of its own, with the produc
 - The 27 s with real apps is of a pause that began 5 s before that outage. With witnesses, 141 of the failed writes were in it, and 62 slots were handed over as unwell, which was not traced.
 - The descriptors' medians did not rise. The growth in PSS was not traced; no live heap was flagged.
 
+## The headline
+
+`bin/headline` ran once on e929f24 (seed 637304380), on 30 cores of a VM whose other two were running tests. Over 100 deaths among 600 boxes, each a process, dark time was 7.04 s at p50,
+**7.82 s at p99** and 10.91 s at most. 134 of 260,000 requests failed, all of them victims'. The cold start took 21.7 s and a new edge 7.6 s, both slower than on a dedicated VM.
+
 ## The tests
 
-`.ci/run` passed on a fresh clone of e929f24, in 14 minutes with its installs and the models.
+`.ci/run` passed on a fresh clone of e929f24, in 14 minutes with its installs and the models. `bin/test` passed on 2 cores at fdd6784, in 33 minutes.
 
 An earlier `bin/test`, of 110f38e, ran beside three audits and a 600-box drill, at a load average of 100 to 140. It failed `EdgeIT.theHeapIsGivenBackEvenIfTheCollectorWouldNeverMarkIt`.
 Giving the heap back takes about eight collections, the test turns the periodic one off, and its one client sets their pace. In a run with the collector's log, at a load of about 80, they were
