@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from audit.entries import Environment, Fault
@@ -50,15 +51,15 @@ class Faults:
 
     async def kill(self, node: Node, seconds: float) -> None:
         """SIGKILL to the process alone."""
-        await self._restart("kill", node, seconds)
+        await self._restart("kill", node, partial(node.machine.kill, "agent"), seconds)
 
     async def kill_and_wipe(self, box: Node, seconds: float) -> None:
         """SIGKILL, and a start on an empty disk."""
-        await self._restart("kill-and-wipe", box, seconds / 4, wiped=True)
+        await self._restart("kill-and-wipe", box, partial(box.machine.kill, "agent"), seconds / 4, wiped=True)
 
     async def terminate(self, node: Node, seconds: float) -> None:
         """SIGTERM."""
-        await self._restart("terminate", node, seconds / 4)
+        await self._restart("terminate", node, node.machine.terminate, seconds / 4)
 
     async def stop(self, node: Node) -> None:
         """SIGTERM, for good."""
@@ -171,12 +172,11 @@ class Faults:
         with self.noted(kind, node), state:
             await asyncio.sleep(seconds)
 
-    async def _restart(self, kind: str, node: Node, seconds: float, *, wiped: bool = False) -> None:
+    async def _restart(
+        self, kind: str, node: Node, end: Callable[[], None], seconds: float, *, wiped: bool = False
+    ) -> None:
         with self.noted(kind, node):
-            if kind == "terminate":
-                node.machine.terminate()
-            else:
-                node.machine.kill("agent")
+            end()
             await node.exited()
             await asyncio.sleep(seconds)
             await node.start(wiped=wiped)

@@ -138,14 +138,16 @@ public final class Machine {
     /** Parents come first. There are none once the agent has ended. */
     List<ProcessHandle> processes(Part part, ProcessTree tree) {
         ProcessHandle agent = current().toHandle();
+        if (!agent.isAlive()) {
+            return List.of();
+        }
         return tree.family(agent).stream()
-                .filter(member -> agent.isAlive()
-                        && switch (part) {
-                            case AGENT -> member.equals(agent);
-                            case GUARD -> ProcessTree.isGuard(member);
-                            case AGENT_AND_GUARD -> member.equals(agent) || ProcessTree.isGuard(member);
-                            case ALL -> true;
-                        })
+                .filter(member -> switch (part) {
+                    case AGENT -> member.equals(agent);
+                    case GUARD -> ProcessTree.isGuard(member);
+                    case AGENT_AND_GUARD -> member.equals(agent) || ProcessTree.isGuard(member);
+                    case ALL -> true;
+                })
                 .toList();
     }
 
@@ -156,7 +158,7 @@ public final class Machine {
     public synchronized boolean freeze(Part part, ProcessTree tree) {
         int before = frozen.size();
         for (ProcessHandle member : processes(part, tree)) {
-            frozen.putIfAbsent(member, ProcessTree.isStopped(member));
+            frozen.computeIfAbsent(member, ProcessTree::isStopped);
             Signal.STOP.sendTo(member);
             if (member.pid() != current().pid()) {
                 launcher.froze(member);
@@ -174,7 +176,11 @@ public final class Machine {
 
     /** Apps go on first, as they may after a real pause. Those that their guard had stopped stay so. */
     public synchronized void thaw() {
-        frozen.reversed().forEach((member, wasStopped) -> (wasStopped ? Signal.NONE : Signal.CONT).sendTo(member));
+        frozen.reversed().forEach((member, wasStopped) -> {
+            if (!wasStopped) {
+                Signal.CONT.sendTo(member);
+            }
+        });
         frozen.clear();
     }
 

@@ -27,7 +27,6 @@ import lamplighter.drill.scenario.Attachment.Edge;
  */
 public final class Prober implements AutoCloseable {
     private static final long BRIEF = 2 * Time.SECOND;
-    private static final long LATE_CLAIM = 2 * Time.SECOND;
     private static final long TICK = 5 * Time.MILLISECOND;
 
     private final Http http = new Http("probes", BRIEF, Integer.MAX_VALUE);
@@ -341,7 +340,7 @@ public final class Prober implements AutoCloseable {
         while (!group.pairs.isEmpty() && group.pairs.getLast().done) {
             group.pairs.removeLast();
         }
-        return group.pairs.isEmpty() && now > group.since + LATE_CLAIM;
+        return group.pairs.isEmpty() && now > group.since + ProbeSample.LATE_CLAIM;
     }
 
     private List<Pair> pairsOf(String hostname) {

@@ -7,6 +7,9 @@ import java.util.zip.CRC32C;
 
 /** Which hostnames are probed when there are too many to probe them all. The drill and the check must agree. */
 public final class ProbeSample {
+    /** A claim that was on its way when its box was hit still lands within this, and its slot is probed too. */
+    public static final long LATE_CLAIM = 2 * Time.SECOND;
+
     /** The most pairs of hostname and edge that one blow may set probing. */
     private static final int MOST_PAIRS = 6_000;
 

@@ -29,9 +29,6 @@ final class DarkTimes implements Reader {
     /** A request that took longer than this has waited: an ordinary read takes a millisecond or two. */
     static final long WAITED = 250 * Time.MILLISECOND;
 
-    /** A claim that was on its way when its box was hit still lands within this. */
-    private static final long LATE_CLAIM = 2 * Time.SECOND;
-
     /** What could be back only this late in the run, and was not seen back, counts as never back. */
     private static final long TIME_TO_ASK = Time.SECOND;
 
@@ -181,7 +178,9 @@ final class DarkTimes implements Reader {
         return tenure.owner().firstBeatAt() < fault.at()
                 && tenure.owner().sealedAt() > fault.at()
                 && tenure.claimedAt()
-                        < Math.min(fault.at() + LATE_CLAIM, fault.span().to())
+                        < Math.min(
+                                fault.at() + ProbeSample.LATE_CLAIM,
+                                fault.span().to())
                 && tenure.boundUntil() > fault.at();
     }
 

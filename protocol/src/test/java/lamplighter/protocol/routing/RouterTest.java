@@ -59,12 +59,7 @@ class RouterTest {
         cluster.add("shop.example", null);
         cluster.startBoxes("a", "b");
         List<LinkListener<ToEdge>> boxes = new ArrayList<>();
-        Links links = (_, listener) -> {
-            boxes.add(listener);
-            return new Unanswered();
-        };
-        var edge = new ControlPlane(
-                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        var edge = edgeOf(cluster, boxes);
         var holdsNothing = new ToEdge.Word(1, 8000, 0, List.of(), List.of(), 0L, 0L);
         edge.start();
         cluster.world.runUntil(edge::isReady);
@@ -85,12 +80,7 @@ class RouterTest {
         cluster.add("shop.example", null);
         cluster.startBoxes("a");
         List<LinkListener<ToEdge>> boxes = new ArrayList<>();
-        Links links = (_, listener) -> {
-            boxes.add(listener);
-            return new Unanswered();
-        };
-        var edge = new ControlPlane(
-                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        var edge = edgeOf(cluster, boxes);
         edge.start();
         cluster.world.runUntil(() -> edge.isReady() && !boxes.isEmpty());
         var held = new ToEdge.Held(cluster.rows().getFirst().slot(), 1, 0, false);
@@ -133,5 +123,15 @@ class RouterTest {
         edge.start();
         cluster.world.runFor(Duration.ofSeconds(10));
         assertThat(edge.isReady()).isTrue();
+    }
+
+    /** Each link that the edge opens is added to {@code boxes}, for the test to speak on. */
+    private static ControlPlane edgeOf(TestCluster cluster, List<LinkListener<ToEdge>> boxes) {
+        Links links = (_, listener) -> {
+            boxes.add(listener);
+            return new Unanswered();
+        };
+        return new ControlPlane(
+                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static lamplighter.simulator.kernel.Timeline.MILLISECOND;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class Prober {
     private static final long RESEND_GAP = 1000 * MILLISECOND;
 
     private static final int MOST_UNANSWERED = 3;
-    private static final Duration LATE_CLAIM = Duration.ofSeconds(2);
+    private static final Duration LATE_CLAIM = Duration.of(ProbeSample.LATE_CLAIM, ChronoUnit.MICROS);
 
     private final SimulatedFleet fleet;
     private final BucketHistory history;
