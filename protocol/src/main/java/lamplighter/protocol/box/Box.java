@@ -46,6 +46,7 @@ public final class Box {
     private final Gate gate;
     private final Scope running;
     private final RosterPolling polling;
+    private final ChoicesKeeper choices;
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
@@ -69,6 +70,7 @@ public final class Box {
                 () -> current == null ? "" : current.id(),
                 this::sendToEdge);
         polling = new RosterPolling(running, follower, warden.takeover(), this::awaited, this::rosterRead);
+        choices = new ChoicesKeeper(running.context());
         shortLease = new ShortLease(apps.freezeTime());
         edges = new EdgeDirectory(context);
         gate = new LeaseGate(context.scheduler(), () -> current);
@@ -169,6 +171,7 @@ public final class Box {
         String damage = follower.damage();
         if (damage != null) {
             stopClaiming();
+            choices.keep(follower.roster());
             if (current != null) {
                 end("the bucket cannot be trusted: " + damage, false);
             }

@@ -3,6 +3,7 @@ package lamplighter.protocol.operator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.SortedSet;
+import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterHead;
@@ -14,6 +15,10 @@ public record RosterChoices(long epoch, Settings settings, SortedSet<String> dra
     public RosterChoices {
         requireNonNull(settings);
         requireNonNull(drained);
+    }
+
+    public static SpareCopy<RosterChoices> spareCopy(Context context) {
+        return new SpareCopy<>(context, KEY, RosterChoices.class, RosterChoices::epoch);
     }
 
     public static RosterChoices of(Roster roster) {

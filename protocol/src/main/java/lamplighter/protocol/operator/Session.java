@@ -46,7 +46,7 @@ public final class Session {
         rosters = new RosterFollower(context, () -> {});
         catalogs = new CatalogReader(context);
         headCopy = new SpareCopy<>(context, CatalogHead.COPY_KEY, CatalogHead.class, CatalogHead::version);
-        choicesCopy = new SpareCopy<>(context, RosterChoices.KEY, RosterChoices.class, RosterChoices::epoch);
+        choicesCopy = RosterChoices.spareCopy(context);
     }
 
     /** Runs the work in a session of its own, and leaves nothing running afterwards. */

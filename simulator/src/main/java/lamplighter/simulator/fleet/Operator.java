@@ -125,7 +125,9 @@ public final class Operator {
 
     private void recoverAgain(Consumer<Command> meddle) {
         int covered = recoveriesWanted;
-        Command command = run("recover", context -> Recovery.run(context, Progress.NONE));
+        Command command = run(
+                "recover",
+                context -> Recovery.run(context, !fleet.spec().settings().rideOut(), Progress.NONE));
         meddle.accept(command);
         command.then(succeeded -> {
             if (succeeded && covered == recoveriesWanted) {

@@ -45,16 +45,30 @@ public final class Init {
     private CompletableFuture<Result> run(int slotLimit) {
         return Futures.get(context, Cluster.KEY, null)
                 .thenCompose(found -> found instanceof GetResult.Missing(StoreTime now)
-                        // Only a cluster that has been in use leaves a copy of its catalog's head.
-                        ? session.headCopy()
-                                .read()
-                                .thenCompose(copy -> copy.isEmpty() ? create(slotLimit, now) : completedFuture(false))
+                        ? hasBeenInUse().thenCompose(used -> used ? refuse() : create(slotLimit, now))
                         : completedFuture(false))
                 .thenCompose(created -> session.catalog(IntStream.empty())
                         .thenApply(catalog -> new Result(
                                 requireNonNull(session.rosters().head()).cluster(),
                                 created,
                                 catalog.head().slotLimit())));
+    }
+
+    /** Only a cluster leaves spare copies, and its boxes write one again if the bucket is emptied under them. */
+    private CompletableFuture<Boolean> hasBeenInUse() {
+        return session.headCopy()
+                .read()
+                .thenCombine(session.choicesCopy().read(), (head, choices) -> head.isPresent() || choices.isPresent());
+    }
+
+    /** Unless a rival has made the cluster, and used it, since we looked. */
+    private CompletableFuture<Boolean> refuse() {
+        return Futures.object(context, Cluster.KEY).thenApply(found -> {
+            if (found.isEmpty()) {
+                throw OperatorException.damage("the bucket has lost a cluster that was in use");
+            }
+            return false;
+        });
     }
 
     private CompletableFuture<Boolean> create(int slotLimit, StoreTime now) {
