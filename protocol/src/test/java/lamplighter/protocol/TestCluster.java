@@ -93,7 +93,9 @@ public final class TestCluster {
     }
 
     public Recovery.Result recover() {
-        return world.await(Recovery.run(context, Progress.NONE));
+        Recovery.Result result = world.await(Recovery.run(context, false, Progress.NONE));
+        world.await(Recovery.reported(context, result));
+        return result;
     }
 
     public CatalogHead head() {

@@ -54,6 +54,7 @@ public final class TestWorld {
     private final SplittableRandom random;
     private long nanos;
     private long serial;
+    private Duration clockStep = Duration.ZERO;
     private double lostReplies;
     private @Nullable Failure outage;
     private @Nullable String failingOnce;
@@ -244,6 +245,11 @@ public final class TestWorld {
         return tag;
     }
 
+    /** Makes the store's clock this much fast. */
+    public void setClockStep(Duration step) {
+        clockStep = step;
+    }
+
     public void erase(String key) {
         objects.remove(key);
     }
@@ -258,7 +264,8 @@ public final class TestWorld {
     }
 
     private StoreTime storeTime() {
-        return new StoreTime(EPOCH_MILLIS + Duration.ofNanos(nanos).toSeconds() * 1000);
+        return new StoreTime(
+                EPOCH_MILLIS + clockStep.toMillis() + Duration.ofNanos(nanos).toSeconds() * 1000);
     }
 
     private Duration latency() {

@@ -21,7 +21,8 @@ public final class RecoverCommand extends ReportingCommand {
 
     @Option(
             names = "--none-cut-off",
-            description = "Needed with ride-out=on: says that every site is off or reaches the bucket.")
+            description =
+                    "Needed if ride-out is or may have been on: says that every site is off or reaches the bucket.")
     private boolean noneCutOff;
 
     @Override
@@ -40,6 +41,14 @@ public final class RecoverCommand extends ReportingCommand {
                         result.floor()));
         result.losses().forEach(loss -> text.append("%nNote: %s.".formatted(loss)));
         report(json, text.append("%nNote: %s.".formatted(CAVEAT)));
+        if (!out().checkError()) {
+            forget(result);
+        }
         return 0;
+    }
+
+    /** The recovery is complete, whatever becomes of this. */
+    private void forget(Recovery.Result result) {
+        await(context -> Recovery.reported(context, result).exceptionally(_ -> null));
     }
 }

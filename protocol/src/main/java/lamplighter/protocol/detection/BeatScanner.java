@@ -126,9 +126,7 @@ public final class BeatScanner {
         }
         storeNow = found.now();
         table.saw(observed, found.tag(), found.modified(), found.body().length, storeNow);
-        Beat beat = Beat.decode(found.body())
-                .filter(read -> read.profile().box().equals(observed.box))
-                .orElse(null);
+        Beat beat = Beat.decode(observed.box, found.body()).orElse(null);
         observed.read = new ObservedBeat.Read(
                 beat, found.tag(), epoch, now, requireNonNull(observed.age).seemsSince(now));
         if (beat != null) {

@@ -141,6 +141,11 @@ public record Beat(
         return Json.decode(body, Beat.class);
     }
 
+    /** Empty if the body is corrupt, or is another box's. */
+    public static Optional<Beat> decode(String box, byte[] body) {
+        return decode(body).filter(beat -> beat.profile.box().equals(box));
+    }
+
     /** What a listing reveals of a beat. It only tells a warden which bodies are worth reading. */
     public static int signalOfSize(long size) {
         return (int) (size % SIGNALS);

@@ -51,7 +51,7 @@ public final class NameClaim {
 
     public void look() {
         RetriedReads.object(context, Beat.key(box), found -> {
-            Beat beat = found == null ? null : Beat.decode(found.body()).orElse(null);
+            Beat beat = found == null ? null : Beat.decode(box, found.body()).orElse(null);
             if (found == null || beat == null) {
                 // If that was a member's beat, the roster keeps the member until its longest lease is over.
                 vacate(found == null ? null : found.tag(), List.of(), null, 0);

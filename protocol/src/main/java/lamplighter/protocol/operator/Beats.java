@@ -22,7 +22,7 @@ public record Beats(Session session) {
     /** Empty if it is missing or corrupt. */
     public CompletableFuture<Optional<Stored>> read(String box) {
         return Futures.object(session.context(), Beat.key(box))
-                .thenApply(stored -> stored.flatMap(found -> Beat.decode(found.body())
+                .thenApply(stored -> stored.flatMap(found -> Beat.decode(box, found.body())
                         .map(beat -> new Stored(
                                 beat,
                                 found.modified(),
@@ -34,14 +34,14 @@ public record Beats(Session session) {
      * is given nothing if the beat is corrupt, and is not called if there is none.
      */
     public CompletableFuture<Void> amend(String box, Function<Optional<Beat>, Optional<Beat>> change) {
-        return rewrite(box, found -> change.apply(Beat.decode(found.body())));
+        return rewrite(box, found -> change.apply(Beat.decode(box, found.body())));
     }
 
     /** Bars the beats of that incarnation, unless it has ended. */
     public CompletableFuture<Void> evict(String box, String incarnation, String cause) {
         return rewrite(
                 box,
-                found -> Beat.decode(found.body())
+                found -> Beat.decode(box, found.body())
                         .filter(beat ->
                                 beat.verdict() == null && beat.incarnation().equals(incarnation))
                         .map(beat -> beat.evicted(

@@ -212,6 +212,11 @@ public record Binding(
         return slot >= roster.slots() && generation <= roster.floor() && (owner != null || !states.isEmpty());
     }
 
+    /** False only if no app of that name was ever deleted here. */
+    public boolean mayHavePurged(String app) {
+        return purged.containsKey(app) || purged.size() >= PURGES_KEPT;
+    }
+
     /** Without its owner and its state. */
     public Binding cleared(String newWrite, StoreTime now) {
         return new Binding(

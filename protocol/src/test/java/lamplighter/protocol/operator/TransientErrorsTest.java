@@ -66,7 +66,8 @@ class TransientErrorsTest {
         assertThat(changes(hosts -> hosts.deleteApp(APP)).intValue()).isOne();
         assertThat(changes(hosts -> hosts.collect(1, Progress.NONE)).forgotten())
                 .isOne();
-        assertThat(survives(context -> Recovery.run(context, Progress.NONE)).hostnames())
+        assertThat(survives(context -> Recovery.run(context, false, Progress.NONE))
+                        .hostnames())
                 .isEqualTo(598);
     }
 

@@ -45,12 +45,16 @@ final class BeatFence {
      * there is a second. A third would find only stray writes: a box that had no beat at either pass has lapsed in
      * between, and must read the roster before it serves again. One that starts after the halt is never admitted.
      */
-    CompletableFuture<Void> run() {
+    CompletableFuture<Void> barAndWait() {
         return bar(_ -> true)
                 .thenCompose(_ -> waitOutLeases())
                 .thenCompose(_ -> bar(beat -> beat.admitted() > 0 && !(wasBarred(beat) && beat.verdict() != null)))
-                .thenCompose(any -> any ? waitOutLeases() : Futures.done())
-                .thenCompose(_ -> session.each(barred.keySet(), "Sealing beats", progress, this::seal));
+                .thenCompose(any -> any ? waitOutLeases() : Futures.done());
+    }
+
+    /** A seal says that the box has stopped, and forgets whether it could ride out an outage. */
+    CompletableFuture<Void> seal() {
+        return session.each(barred.keySet(), "Sealing beats", progress, this::seal);
     }
 
     /** How many boxes had a beat to bar. */

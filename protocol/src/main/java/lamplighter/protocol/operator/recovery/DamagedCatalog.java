@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
@@ -81,11 +80,8 @@ final class DamagedCatalog {
         return newest.values().stream().mapToInt(Row::slot).max().orElse(-1) + 1;
     }
 
-    /**
-     * The rows of the rebuilt catalog. An app that has state and no row left gets a tombstone: adding a hostname to it
-     * by name then finds its slot again, and nobody gets its state by accident.
-     */
-    List<Row> rows(long newVersion, SortedMap<String, Integer> slotsOfAppsWithState) {
+    /** The rows that were found, with each app in one slot and each hostname live at most once. */
+    List<Row> rows(SurvivingState state) {
         var rows = new ArrayList<Row>();
         var live = new HashSet<String>();
         var apps = new HashMap<String, Integer>();
@@ -93,16 +89,11 @@ final class DamagedCatalog {
         for (Row row : newest.values().stream()
                 .sorted(Comparator.comparingLong(Row::version).reversed().thenComparing(Row.BY_KEY))
                 .toList()) {
-            int slot = apps.computeIfAbsent(
-                    row.app(), app -> head == null ? slotsOfAppsWithState.getOrDefault(app, row.slot()) : row.slot());
+            int slot =
+                    apps.computeIfAbsent(row.app(), app -> head == null ? state.slotOf(app, row.slot()) : row.slot());
             Row.Status status = row.isLive() && !live.add(row.hostname()) ? Row.Status.REMOVED : row.status();
-            rows.add(new Row(row.hostname(), row.app(), slot, row.floor(), status, newVersion, row.movingTo()));
+            rows.add(new Row(row.hostname(), row.app(), slot, row.floor(), status, row.version(), row.movingTo()));
         }
-        slotsOfAppsWithState.forEach((app, slot) -> {
-            if (!apps.containsKey(app)) {
-                rows.add(new Row(app, app, slot, 0, Row.Status.REMOVED, newVersion));
-            }
-        });
         return rows;
     }
 

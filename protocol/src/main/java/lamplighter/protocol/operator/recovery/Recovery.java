@@ -2,7 +2,6 @@ package lamplighter.protocol.operator.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Rebuild the catalog from what is readable, and replace the slots that are not ({@link Salvage}).
  *   <li>Write a roster with no members, whose floor is the store's clock in milliseconds. No slot changes hands a
  *       thousand times a second, so that is above every generation issued, even those that the bucket has forgotten.
+ *       In case that clock has stepped back, it is also above every number that the bucket or a running box still knows.
  * </ol>
  *
  * <p>The fleet stays halted until the last write, so an interrupted recovery is safe, and is finished by another. One
@@ -50,7 +50,7 @@ public final class Recovery {
     private final Progress progress;
     private final Halt halt;
     private final BeatFence fence;
-    private final List<String> losses = new ArrayList<>();
+    private final LossReport losses;
     private String cluster = "";
     private boolean hasOldFormat;
     private RosterChoices choices = RosterChoices.of(Roster.EMPTY);
@@ -61,55 +61,53 @@ public final class Recovery {
         this.progress = progress;
         halt = new Halt(context);
         fence = new BeatFence(session, progress, halt);
-    }
-
-    public static CompletableFuture<Result> run(Context context, Progress progress) {
-        return run(context, false, progress);
+        losses = new LossReport(context);
     }
 
     /** @param noneCutOff the operator's word that no box is riding out an outage, cut off with all its witnesses */
     public static CompletableFuture<Result> run(Context context, boolean noneCutOff, Progress progress) {
-        return Session.once(context, session -> {
-            var recovery = new Recovery(session, progress);
-            return (noneCutOff ? Futures.done() : recovery.refuseIfBoxesMayRide()).thenCompose(_ -> recovery.run());
+        return Session.once(context, session -> new Recovery(session, progress).run(noneCutOff));
+    }
+
+    /** Call it once the operator has been told of the result. Until then, later recoveries repeat its losses. */
+    public static CompletableFuture<Void> reported(Context context, Result result) {
+        return result.losses().isEmpty()
+                ? Futures.done()
+                : Session.once(context, session -> LossReport.forget(session.context()));
+    }
+
+    /** Riders are first looked for before the halt, so that most refusals change nothing. */
+    private CompletableFuture<Result> run(boolean noneCutOff) {
+        var riders = new RiderCheck(session);
+        return readCluster()
+                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.refuseOnAnySign())
+                .thenCompose(_ -> halt.impose())
+                .thenCompose(_ -> fence.barAndWait())
+                .thenCompose(_ -> readCluster())
+                .thenCompose(found -> restoreCluster(
+                        found.flatMap(Recovery::clusterIn),
+                        found.map(GetResult.Found::tag).orElse(null)))
+                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.refuseUnlessRuledOut())
+                .thenCompose(_ -> fence.seal())
+                .thenCompose(_ -> session.refreshRoster())
+                .thenCompose(_ -> findChoices())
+                .thenCompose(_ -> new Salvage(session, progress, losses, hasOldFormat)
+                        .repair(session.rosters().roster().slots(), highestInRoster()))
+                .thenCompose(this::restart);
+    }
+
+    /** Fails if the bucket has a newer format. */
+    private CompletableFuture<Optional<GetResult.Found>> readCluster() {
+        return Futures.object(context, Cluster.KEY).thenApply(found -> {
+            found.flatMap(Recovery::clusterIn).map(Cluster::objection).ifPresent(objection -> {
+                throw new OperatorException(OperatorException.Kind.UNUSABLE, objection);
+            });
+            return found;
         });
     }
 
-    /** Waiting out the lease fences no box that rides. It is asked before the halt, so that a refusal changes nothing. */
-    private CompletableFuture<Void> refuseIfBoxesMayRide() {
-        return session.refreshRoster()
-                .thenCompose(_ -> session.choicesCopy().read())
-                .thenAccept(copy -> {
-                    Roster roster = session.rosters().roster();
-                    if (roster.settings().rideOut()
-                            || !roster.unconfirmed().isEmpty()
-                            || copy.filter(choices -> choices.settings().rideOut())
-                                    .isPresent()) {
-                        throw new OperatorException(
-                                OperatorException.Kind.CONFLICT,
-                                "with ride-out=on, a box that is cut off with all its witnesses serves on through a recovery;"
-                                        + " make sure that every site is off or reaches the bucket, and add --none-cut-off");
-                    }
-                });
-    }
-
-    private CompletableFuture<Result> run() {
-        var salvage = new Salvage(session, progress);
-        return Futures.object(context, Cluster.KEY)
-                .thenCompose(found -> {
-                    Optional<Cluster> stored = found.flatMap(object -> Json.decode(object.body(), Cluster.class));
-                    stored.map(Cluster::objection).ifPresent(objection -> {
-                        throw new OperatorException(OperatorException.Kind.UNUSABLE, objection);
-                    });
-                    return halt.impose()
-                            .thenCompose(_ -> restoreCluster(
-                                    stored, found.map(GetResult.Found::tag).orElse(null)));
-                })
-                .thenCompose(_ -> session.refreshRoster())
-                .thenCompose(_ -> findChoices())
-                .thenCompose(_ -> fence.run())
-                .thenCompose(_ -> salvage.repair(session.rosters().roster().slots(), highestInRoster()))
-                .thenCompose(this::restart);
+    private static Optional<Cluster> clusterIn(GetResult.Found found) {
+        return Json.decode(found.body(), Cluster.class);
     }
 
     private CompletableFuture<?> restoreCluster(Optional<Cluster> stored, @Nullable ETag tag) {
@@ -124,14 +122,16 @@ public final class Recovery {
     }
 
     private CompletableFuture<Void> findChoices() {
-        return session.choicesCopy().read().thenAccept(copy -> {
+        return session.choicesCopy().read().thenCompose(copy -> {
             choices = RosterChoices.of(session.rosters().roster());
             if (copy.isPresent() && copy.get().epoch() > choices.epoch()) {
                 choices = copy.get();
             } else if (session.rosters().head() == null) {
-                losses.add("the roster was lost, and no copy of its settings was found: they are at their defaults,"
-                        + " and no box is drained");
+                return losses.add(List.of(
+                        "the roster was lost, and no copy of its settings was found: they are at their defaults,"
+                                + " and no box is drained; see 'lamplighter cluster show'"));
             }
+            return Futures.done();
         });
     }
 
@@ -141,6 +141,10 @@ public final class Recovery {
     }
 
     private CompletableFuture<Result> restart(Salvage.Repair repair) {
+        return losses.all().thenCompose(lost -> restart(repair, lost));
+    }
+
+    private CompletableFuture<Result> restart(Salvage.Repair repair, List<String> lost) {
         return halt.confirm().thenCompose(found -> {
             RosterHead head = Halt.headIn(found);
             long floor = Math.max(repair.floor(), head == null ? 0 : head.revision());
@@ -151,9 +155,13 @@ public final class Recovery {
                     Change.restarting(floor, choices.settings(), repair.slots(), choices.drained()));
             var write =
                     new Write(RosterHead.KEY, found.map(GetResult.Found::tag).orElse(null), Json.encode(fresh));
-            return Futures.write(context, write)
-                    .thenCompose(outcome ->
-                            hasLanded(outcome, floor) ? completedFuture(result(repair, floor)) : restart(repair));
+            // The copy goes first, so that the floor outlives this roster.
+            return session.choicesCopy()
+                    .save(new RosterChoices(floor, choices.settings(), choices.drained()))
+                    .thenCompose(_ -> Futures.write(context, write))
+                    .thenCompose(outcome -> hasLanded(outcome, floor)
+                            ? completedFuture(new Result(floor, fence.boxes(), repair.hostnames(), lost))
+                            : restart(repair, lost));
         });
     }
 
@@ -163,14 +171,5 @@ public final class Recovery {
                         .flatMap(current -> Json.decode(current.body(), RosterHead.class))
                         .filter(head -> head.floor() == floor)
                         .isPresent();
-    }
-
-    private Result result(Salvage.Repair repair, long floor) {
-        losses.addAll(repair.losses());
-        if (hasOldFormat && repair.fromCopy()) {
-            losses.add("the catalog came from its spare copy, which older releases do not keep up:"
-                    + " repeat the latest changes to hostnames that were made with one");
-        }
-        return new Result(floor, fence.boxes(), repair.hostnames(), losses);
     }
 }

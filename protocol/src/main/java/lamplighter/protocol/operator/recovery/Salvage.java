@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,10 @@ import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.hosts.Commit;
 import lamplighter.protocol.operator.hosts.PageSweeper;
 import lamplighter.protocol.ownership.Binding;
@@ -31,26 +34,37 @@ import lamplighter.protocol.time.StoreTime;
 
 /** The part of a recovery that saves what it can of the slots and the catalog, once every box is fenced. */
 final class Salvage {
+    /**
+     * Room for what was issued after the highest number that survives, in case the store's clock has stepped back. It is less
+     * than the milliseconds of a recovery, so that floors do not run ahead of a clock that is right.
+     */
+    private static final long SLACK = 10_000;
+
     private final Session session;
     private final Context context;
     private final Progress progress;
+    private final LossReport losses;
+    private final boolean hasOldFormat;
 
     /** The slots that cannot be read or are left over, each with the tag of what is there instead. */
     private final SortedMap<Integer, Optional<ETag>> broken = new TreeMap<>();
 
-    private final SortedMap<String, Integer> slotsOfAppsWithState = new TreeMap<>();
+    private final SurvivingState state = new SurvivingState();
     private long floor;
 
     /** An interrupted import, or a collection under format 1, leaves objects for unopened slots. Those stay shut. */
     private int slotsUsed;
 
     /** @param floor above every generation, epoch and catalog version that has been issued */
-    record Repair(long floor, StoreTime now, int slots, long hostnames, boolean fromCopy, List<String> losses) {}
+    record Repair(long floor, StoreTime now, int slots, long hostnames) {}
 
-    Salvage(Session session, Progress progress) {
+    /** @param hasOldFormat whether releases that keep up no spare copies may have changed the catalog */
+    Salvage(Session session, Progress progress, LossReport losses, boolean hasOldFormat) {
         this.session = session;
         this.context = session.context();
         this.progress = progress;
+        this.losses = losses;
+        this.hasOldFormat = hasOldFormat;
     }
 
     /** Both numbers are what the old roster knew, if anything. */
@@ -59,18 +73,17 @@ final class Salvage {
                 .thenCompose(listing -> DamagedCatalog.read(session, progress).thenCompose(catalog -> {
                     slotsUsed = Math.max(openSlots, catalog.slotsInUse());
                     int slots = Math.max(slotsUsed, slotsListed(listing));
-                    floor = Math.max(
-                            Math.max(highest, catalog.version()) + 1,
-                            listing.now().epochMillis());
+                    floor = listing.now().epochMillis();
+                    stayAbove(Math.max(highest, catalog.version()));
                     return session.each(
                                     IntStream.range(0, slots).boxed().toList(), "Checking slots", progress, this::check)
-                            .thenCompose(_ -> session.each(
-                                    broken.keySet(), "Replacing slots", progress, slot -> replace(slot, listing.now())))
-                            .thenCompose(_ -> rebuildCatalog(
-                                    catalog,
-                                    Math.max(slotsUsed, broken.isEmpty() ? 0 : broken.lastKey() + 1),
-                                    listing.now()));
+                            .thenCompose(_ -> replaceBroken(listing.now()))
+                            .thenCompose(open -> rebuildCatalog(catalog, Math.max(open, slotsUsed), listing.now()));
                 }));
+    }
+
+    private void stayAbove(long issued) {
+        floor = Math.max(floor, issued + SLACK);
     }
 
     /** Slots are opened in order, so an object beyond a wide gap is a stray and not a reason to make millions more. */
@@ -84,22 +97,55 @@ final class Salvage {
     }
 
     private CompletableFuture<Void> check(int slot) {
-        return Futures.object(context, Binding.key(slot))
-                .thenAccept(found -> found.flatMap(object -> Binding.decode(slot, object.body()))
-                        .filter(binding -> !binding.isLeftOver(session.rosters().roster()))
-                        .ifPresentOrElse(
-                                binding -> {
-                                    floor = Math.max(floor, Math.max(binding.generation(), binding.catalog()));
-                                    if (binding.generation() > 0) {
-                                        slotsUsed = Math.max(slotsUsed, slot + 1);
-                                    }
-                                    Binding.Order order = binding.order();
-                                    binding.states().keySet().stream()
-                                            .filter(app -> order == null
-                                                    || !order.purge().containsKey(app))
-                                            .forEach(app -> slotsOfAppsWithState.putIfAbsent(app, slot));
-                                },
-                                () -> broken.put(slot, found.map(GetResult.Found::tag))));
+        return Futures.object(context, Binding.key(slot)).thenCompose(found -> {
+            Binding binding = found.flatMap(object -> Binding.decode(slot, object.body()))
+                    .filter(read -> !read.isLeftOver(session.rosters().roster()))
+                    .orElse(null);
+            if (binding == null) {
+                broken.put(slot, found.map(GetResult.Found::tag));
+                return Futures.done();
+            }
+            return shutOutOwner(binding, found.orElseThrow().tag())
+                    .thenCompose(shut -> shut ? keep(binding) : check(slot));
+        });
+    }
+
+    /** A commit that is still on its way names the version that the restore brought back, so that version must go. */
+    private CompletableFuture<Boolean> shutOutOwner(Binding binding, ETag tag) {
+        return binding.owner() == null
+                ? completedFuture(true)
+                : new Orders(session, Progress.NONE)
+                        .tryPlace(new Slots.Stored(binding, tag), new Binding.Order(0, 0, new TreeMap<>()));
+    }
+
+    private CompletableFuture<Void> keep(Binding binding) {
+        stayAbove(Math.max(binding.generation(), binding.catalog()));
+        if (binding.generation() > 0) {
+            slotsUsed = Math.max(slotsUsed, binding.slot() + 1);
+        }
+        state.add(binding);
+        return Futures.done();
+    }
+
+    /** Completes with the number of slots to open. One that is missing beyond those in use was never made. */
+    private CompletableFuture<Integer> replaceBroken(StoreTime now) {
+        List<Integer> lost = broken.entrySet().stream()
+                .filter(slot -> slot.getKey() < slotsUsed || slot.getValue().isPresent())
+                .map(Map.Entry::getKey)
+                .toList();
+        if (lost.isEmpty()) {
+            return completedFuture(slotsUsed);
+        }
+        int open = lost.getLast() + 1;
+        String loss = "%d slots were missing or corrupt, starting with %s: their apps have lost their committed state"
+                .formatted(lost.size(), Binding.key(lost.getFirst()));
+        return losses.add(List.of(loss))
+                .thenCompose(_ -> session.each(
+                        List.copyOf(broken.headMap(open).keySet()),
+                        "Replacing slots",
+                        progress,
+                        slot -> replace(slot, now)))
+                .thenApply(_ -> open);
     }
 
     /** It starts at the floor, because a store may refuse a generation below the one that the corrupt object had. */
@@ -125,8 +171,17 @@ final class Salvage {
 
     private CompletableFuture<Repair> rebuildCatalog(DamagedCatalog catalog, int slots, StoreTime now) {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
-        floor = Math.max(floor, catalog.version() + 2);
-        List<Row> rows = catalog.rows(floor, slotsOfAppsWithState);
+        stayAbove(catalog.version());
+        SurvivingState.Matched matched = state.match(catalog.rows(state));
+        List<Row> rows = matched.rows().stream()
+                .map(row -> row.with(row.status(), floor))
+                .toList();
+        var lost = new ArrayList<>(catalog.losses());
+        lost.addAll(matched.losses());
+        if (hasOldFormat && catalog.isFromCopy()) {
+            lost.add("the catalog came from its spare copy, which older releases do not keep up:"
+                    + " repeat the latest changes to hostnames that were made with one");
+        }
         Revision.Totals totals = catalog.totals(rows, slots);
         var empty = new CatalogHead(
                 floor - 1,
@@ -141,24 +196,15 @@ final class Salvage {
                 0);
         var revision = new Revision(empty, rows, List.of(), totals, context.uniqueId(), false);
         var commit = new Commit(session, progress);
-        return commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision)
+        return losses.add(lost)
+                .thenCompose(_ -> commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision))
                 .thenCompose(_ -> commit.writeHead(catalog.tag(), revision.head()))
                 .thenCompose(landed -> landed
                         ? session.headCopy()
                                 .save(revision.head())
                                 .thenCompose(_ -> new PageSweeper(context).sweepSoon())
-                                .thenApply(_ -> new Repair(
-                                        floor, now, slots, totals.hostnames(), catalog.isFromCopy(), losses(catalog)))
+                                .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames()))
                         : DamagedCatalog.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));
-    }
-
-    private List<String> losses(DamagedCatalog catalog) {
-        var losses = new ArrayList<>(catalog.losses());
-        if (!broken.isEmpty()) {
-            losses.add("%d slots were missing or corrupt, starting with %s: their apps have lost their committed state"
-                    .formatted(broken.size(), Binding.key(broken.firstKey())));
-        }
-        return losses;
     }
 }

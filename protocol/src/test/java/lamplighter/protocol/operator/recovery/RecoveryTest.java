@@ -6,18 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.WitnessTerm;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.RosterHead;
+import lamplighter.protocol.time.StoreTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,7 +180,7 @@ class RecoveryTest {
     void settingsSurviveAndAnInterruptedRecoveryIsFinishedByTheNext() {
         world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
         TestWorld.Machine interrupted = world.machine("interrupted");
-        var _ = Recovery.run(interrupted.context(), Progress.NONE);
+        var _ = Recovery.run(interrupted.context(), false, Progress.NONE);
         world.runFor(Duration.ofSeconds(10));
         interrupted.kill();
         assertThat(cluster.status().roster().halt()).contains("has not finished");
@@ -179,5 +189,105 @@ class RecoveryTest {
 
         assertThat(cluster.state(HOSTNAME)).isEqualTo("orders");
         assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
+    }
+
+    @Test
+    void aCommitThatWasOnItsWayCannotLandAfterTheRecovery() {
+        String key = Binding.key(cluster.serving(HOSTNAME).slot());
+        var late = new Write(
+                key,
+                world.await(Futures.object(cluster.context, key)).orElseThrow().tag(),
+                GARBAGE);
+        List.of("a", "b").forEach(cluster::powerOff);
+
+        cluster.recover();
+
+        var outcome = new CompletableFuture<PutResult>();
+        cluster.context.bucket().put(late, outcome::complete);
+        assertThat(world.await(outcome)).isInstanceOf(PutResult.Refused.class);
+    }
+
+    @Test
+    void generationsRiseThoughTheStoresClockSteppedBackAndTheBucketWasEmptied() {
+        world.setClockStep(Duration.ofMinutes(10));
+        cluster.recover();
+        for (int i = 0; i < 3; i++) {
+            cluster.remove(HOSTNAME);
+            cluster.add(HOSTNAME, HOSTNAME);
+        }
+        long generation = cluster.serving(HOSTNAME).generation();
+        world.setClockStep(Duration.ZERO);
+        world.keys("").forEach(world::erase);
+
+        assertThat(cluster.recover().floor()).isGreaterThan(generation);
+    }
+
+    @Test
+    void initRefusesABucketThatWasEmptiedUnderAFleet() {
+        world.keys("").forEach(world::erase);
+        world.runFor(Duration.ofSeconds(3));
+        List.of("a", "b").forEach(cluster::powerOff);
+
+        assertThatThrownBy(() -> world.await(Init.run(cluster.context, 16)))
+                .hasMessageContaining("lamplighter recover");
+    }
+
+    @Test
+    void aBeatThatRidesOutStopsARecoveryThoughRideOutIsOff() {
+        var profile = new Profile("cut-off", "pool", "cut-off:1", "key", 1, "test");
+        var term = new WitnessTerm(1, List.of("edge"), 3500, true);
+        world.store(
+                Beat.key("cut-off"),
+                Beat.standIn("rider", profile, BoxState.SERVING, 1, term)
+                        .replacing(null)
+                        .body());
+
+        assertThatThrownBy(cluster::recover).hasMessageContainingAll("cut-off says", "--none-cut-off");
+        assertThat(cluster.status().roster().halt()).isNull();
+    }
+
+    @Test
+    void withNoSettingsLeftARecoveryNeedsTheOperatorsWord() {
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.runFor(Duration.ofSeconds(1));
+        world.keys("").forEach(world::erase);
+
+        assertThatThrownBy(cluster::recover).hasMessageContainingAll("lost its settings", "--none-cut-off");
+        assertThat(world.await(Recovery.run(cluster.context, true, Progress.NONE))
+                        .losses())
+                .anyMatch(loss -> loss.contains("at their defaults"));
+    }
+
+    @Test
+    void lossesThatAnInterruptedRecoveryRepairedAreReportedOnceByTheNext() {
+        List.of("a", "b").forEach(cluster::powerOff);
+        List.of("apps/5", CatalogHead.KEY, CatalogHead.COPY_KEY).forEach(world::erase);
+        TestWorld.Machine interrupted = world.machine("interrupted");
+        var _ = Recovery.run(interrupted.context(), false, Progress.NONE);
+        world.runUntil(() -> !world.keys(CatalogHead.KEY).isEmpty());
+        interrupted.kill();
+
+        assertThat(String.join("\n", cluster.recover().losses())).contains("apps/5", "import your list again");
+        assertThat(cluster.recover().losses()).isEmpty();
+    }
+
+    @Test
+    void slotsThatAnInterruptedImportNeverMadeAreNotLost() {
+        world.store(
+                Binding.key(20),
+                Binding.blank(20, "import", new StoreTime(0)).replacing(null).body());
+
+        assertThat(cluster.recover().losses()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "a.bak"})
+    void aBeatUnderAnotherNameIsMerelyCorrupt(String name) {
+        cluster.powerOff("b");
+        world.runFor(Duration.ofSeconds(1));
+        world.store(Beat.key(name), world.body(Beat.key("a")));
+
+        assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(cluster.state(HOSTNAME)).isEqualTo("orders");
     }
 }

@@ -1,0 +1,73 @@
+package lamplighter.protocol.operator.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.roster.RosterHead;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What recoveries have found lost. A repair removes the evidence, so each loss is stored before its repair, and stays
+ * stored until an operator has been told.
+ */
+final class LossReport {
+    private static final String KEY = RosterHead.SNAPSHOTS + "losses";
+
+    private final Context context;
+    private final List<String> found = new ArrayList<>();
+
+    record Stored(List<String> losses) {
+        Stored {
+            requireNonNull(losses);
+        }
+    }
+
+    LossReport(Context context) {
+        this.context = context;
+    }
+
+    static CompletableFuture<Void> forget(Context context) {
+        return Futures.delete(context, KEY);
+    }
+
+    CompletableFuture<Void> add(List<String> losses) {
+        losses.stream().filter(loss -> !found.contains(loss)).forEach(found::add);
+        return losses.isEmpty() ? Futures.done() : Futures.amend(context, KEY, this::withFound);
+    }
+
+    /** Ours, and then those of recoveries that did not get to report. */
+    CompletableFuture<List<String>> all() {
+        return Futures.object(context, KEY)
+                .thenApply(object -> Stream.concat(
+                                found.stream(),
+                                lossesIn(object.orElse(null)).stream()
+                                        .filter(loss -> !found.contains(loss))
+                                        .map(loss -> "an earlier recovery found that " + loss))
+                        .toList());
+    }
+
+    private Optional<Write> withFound(GetResult.@Nullable Found object) {
+        List<String> stored = lossesIn(object);
+        List<String> both =
+                Stream.concat(stored.stream(), found.stream()).distinct().toList();
+        return both.equals(stored)
+                ? Optional.empty()
+                : Optional.of(new Write(KEY, object == null ? null : object.tag(), Json.encode(new Stored(both))));
+    }
+
+    private static List<String> lossesIn(GetResult.@Nullable Found object) {
+        return Optional.ofNullable(object)
+                .flatMap(present -> Json.decode(present.body(), Stored.class))
+                .map(Stored::losses)
+                .orElse(List.of());
+    }
+}

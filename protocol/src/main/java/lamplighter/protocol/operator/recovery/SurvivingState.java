@@ -1,0 +1,110 @@
+package lamplighter.protocol.operator.recovery;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.ownership.Binding;
+
+/**
+ * Which apps have state in the bindings, and whether the catalog's rows belong to that state. A backup of a running fleet
+ * copies the two at different moments, and meanwhile an app can be deleted and its name given to another customer.
+ *
+ * <p>State that no row vouches for is kept, but its app is left with no hostname. So it is lost to nobody, and goes only to
+ * whoever asks for the app by name.
+ */
+final class SurvivingState {
+    /** By app, and then by slot. */
+    private final SortedMap<String, SortedMap<Integer, State>> states = new TreeMap<>();
+
+    /** The catalog version of an app's last deletion that its slot remembers. */
+    private final Map<Place, Long> deletions = new HashMap<>();
+
+    private record Place(String app, int slot) {}
+
+    /**
+     * @param highestFloor the slot has been told of no row with a floor above it
+     * @param neverPurged the slot knows that no earlier app of this name was deleted
+     */
+    private record State(long highestFloor, boolean neverPurged) {}
+
+    record Matched(List<Row> rows, List<String> losses) {}
+
+    void add(Binding binding) {
+        Binding.Order order = binding.order();
+        Map<String, Long> ordered = order == null ? Map.of() : order.purge();
+        for (Map<String, Long> purges : List.of(binding.purged(), ordered)) {
+            purges.forEach((app, version) -> deletions.merge(new Place(app, binding.slot()), version, Math::max));
+        }
+        long highestFloor = Math.max(binding.generation() - 1, order == null ? 0 : order.floor());
+        binding.states().keySet().stream()
+                .filter(app -> !ordered.containsKey(app))
+                .forEach(app -> states.computeIfAbsent(app, _ -> new TreeMap<>())
+                        .put(binding.slot(), new State(highestFloor, !binding.mayHavePurged(app))));
+    }
+
+    int slotOf(String app, int otherwise) {
+        SortedMap<Integer, State> slots = states.get(app);
+        return slots == null || slots.containsKey(otherwise) ? otherwise : slots.firstKey();
+    }
+
+    /** @param rows with the versions that they were stored with, and each app's in one slot */
+    Matched match(List<Row> rows) {
+        var byApp = rows.stream().map(this::afterDeletions).collect(groupingBy(Row::app, LinkedHashMap::new, toList()));
+        var doubtful = new ArrayList<String>();
+        var stranded = new ArrayList<String>();
+        states.forEach((app, slots) -> {
+            List<Row> own = byApp.computeIfAbsent(
+                    app, _ -> List.of(new Row(app, app, slots.firstKey(), 0, Row.Status.REMOVED, 0)));
+            int slot = own.getFirst().slot();
+            State state = slots.get(slot);
+            if (state != null && !belongTo(state, own)) {
+                doubtful.add(app);
+                byApp.put(
+                        app,
+                        own.stream()
+                                .map(row -> row.isArriving() ? row.withMovingTo(null, row.version()) : row)
+                                .map(row -> row.with(Row.Status.REMOVED, row.version()))
+                                .toList());
+            }
+            slots.keySet().stream()
+                    .filter(other -> other != slot)
+                    .forEach(other -> stranded.add(app + " in " + Binding.key(other)));
+        });
+        var losses = new ArrayList<String>();
+        if (!doubtful.isEmpty()) {
+            losses.add(("these apps may hold the state of an app that was deleted, and are left with no hostname: %s."
+                            + " Start each afresh with 'lamplighter apps delete' before you import, or keep its state"
+                            + " with 'lamplighter hosts add --app'")
+                    .formatted(String.join(", ", doubtful)));
+        }
+        if (!stranded.isEmpty()) {
+            losses.add("these apps also have state outside their own slot, which they do not get: "
+                    + String.join(", ", stranded));
+        }
+        return new Matched(byApp.values().stream().flatMap(List::stream).toList(), losses);
+    }
+
+    /** A catalog that is older than the bindings still has the rows of apps that were deleted since. */
+    private Row afterDeletions(Row row) {
+        return row.version() <= deletions.getOrDefault(new Place(row.app(), row.slot()), -1L)
+                ? row.with(Row.Status.DELETED, row.version())
+                : row;
+    }
+
+    /**
+     * A catalog that is newer shows a deletion that the slot has not seen: by a deleted row, or by a floor that the hostname
+     * got when it was added again.
+     */
+    private static boolean belongTo(State state, List<Row> rows) {
+        return rows.stream().anyMatch(row -> row.status() != Row.Status.DELETED && row.floor() <= state.highestFloor())
+                && !(state.neverPurged() && rows.stream().anyMatch(row -> row.status() == Row.Status.DELETED));
+    }
+}

@@ -1,0 +1,101 @@
+package lamplighter.protocol.operator.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.TreeMap;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.catalog.Row;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup of a running fleet has the bindings of one moment and the catalog of another. */
+class MixedBackupTest {
+    private static final String SHOP = "shop.example";
+
+    private final TestCluster cluster = new TestCluster(1, 4);
+    private final TestWorld world = cluster.world;
+
+    @BeforeEach
+    void anAppWithState() {
+        cluster.add(SHOP, null);
+        cluster.add(TestCluster.numbered("other", 8));
+        cluster.startBoxes("a", "b");
+        cluster.commit(SHOP, "the first customer's");
+    }
+
+    @Test
+    void aNewCustomerDoesNotGetTheStateOfAnAppThatWasDeletedDuringTheCopy() {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+
+        assertThatThrownBy(() -> cluster.add(SHOP, null)).hasMessageContaining("apps delete");
+        deleteShop();
+        cluster.add(SHOP, null);
+        assertThat(cluster.state(SHOP)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SHOP, "another.example"})
+    void norOneWhoWasGivenItsNameDuringTheCopy(String hostname) {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        cluster.add(hostname, SHOP);
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+
+        assertThat(cluster.rows()).hasSize(8).extracting(Row::app).doesNotContain(SHOP);
+        cluster.add(hostname, SHOP);
+        assertThat(cluster.state(hostname)).isEqualTo("the first customer's");
+    }
+
+    @Test
+    void theDeletedAppsHostnameDoesNotGetItsSuccessorsState() {
+        Runnable olderCatalog = copy("catalog/");
+        deleteShop();
+        cluster.add("another.example", SHOP);
+        cluster.commit("another.example", "the second customer's");
+        olderCatalog.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+
+        assertThat(cluster.rows()).hasSize(8).extracting(Row::app).doesNotContain(SHOP);
+    }
+
+    @Test
+    void aCopyOfOneMomentKeepsEveryAppWhateverItsPast() {
+        deleteShop();
+        cluster.add("another.example", SHOP);
+        cluster.commit("another.example", "the second customer's");
+        cluster.commit("other0.example", "moved about");
+        cluster.replace("other0.example", "other1.example");
+        cluster.replace("other0.example", "other0.example");
+
+        assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(cluster.recover().losses()).isEmpty();
+
+        assertThat(cluster.state("another.example")).isEqualTo("the second customer's");
+        assertThat(cluster.state("other0.example")).isEqualTo("moved about");
+    }
+
+    private void deleteShop() {
+        world.await(cluster.changes.deleteApp(SHOP));
+    }
+
+    /** Running the result puts these objects back as they are now. */
+    private Runnable copy(String prefix) {
+        var objects = new TreeMap<String, byte[]>();
+        world.keys(prefix).forEach(key -> objects.put(key, world.body(key)));
+        return () -> {
+            world.keys(prefix).forEach(world::erase);
+            objects.forEach(world::store);
+        };
+    }
+}
