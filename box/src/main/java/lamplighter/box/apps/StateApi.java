@@ -16,7 +16,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -79,7 +81,12 @@ public final class StateApi {
     StateApi(HostPort address, EventLoop loop, AppMetrics metrics, int maxConnections) throws IOException {
         this.maxConnections = maxConnections;
         this.metrics = metrics;
-        var server = new ServerBootstrap().group(loop).channelFactory(EventLoops.listeners());
+        // Each read goes on until the socket is empty, and so finds a close that follows the request.
+        var toTheEnd = new FixedRecvByteBufAllocator(2 * Binding.MAX_STATE_BYTES).respectMaybeMoreData(false);
+        var server = new ServerBootstrap()
+                .group(loop)
+                .channelFactory(EventLoops.listeners())
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, toTheEnd);
         int port = Listening.open(server, address.resolve(), "--state-listen " + address, this::accept)
                 .address()
                 .getPort();
@@ -170,7 +177,10 @@ public final class StateApi {
             } else {
                 switch (request.method().name()) {
                     case "GET" -> read(context, grant);
-                    case "PUT" -> commit(context, grant, ByteBufUtil.getBytes(request.content()));
+                    case "PUT" -> {
+                        byte[] state = ByteBufUtil.getBytes(request.content());
+                        context.executor().execute(() -> commitUnlessGivenUp(context, token, state));
+                    }
                     default -> answer(context, METHOD_NOT_ALLOWED, NOTHING);
                 }
             }
@@ -179,6 +189,19 @@ public final class StateApi {
         private void read(ChannelHandlerContext context, Grant grant) {
             byte[] state = grant.tenure().state(grant.app());
             answer(context, state == null ? NOT_FOUND : OK, state == null ? NOTHING : state);
+        }
+
+        /**
+         * Runs once the socket has been read to its end. After a stall, sockets are read in any order, so a commit whose sender
+         * has closed the connection may be older than one that is queued already.
+         */
+        private void commitUnlessGivenUp(ChannelHandlerContext context, String token, byte[] state) {
+            Grant grant = grants.get(token);
+            if (grant == null) {
+                answer(context, CONFLICT, NOTHING);
+            } else if (context.channel().isActive()) {
+                commit(context, grant, state);
+            }
         }
 
         private void commit(ChannelHandlerContext context, Grant grant, byte[] state) {

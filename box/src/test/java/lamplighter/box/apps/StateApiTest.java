@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -76,6 +79,44 @@ class StateApiTest {
         loop.submit(() -> api.revoke(shop)).get();
 
         assertThat(call("PUT", shop, "late").get().statusCode()).isEqualTo(409);
+    }
+
+    @Test
+    void aCommitThatWasGivenUpInAStallDoesNotPassALaterOne() throws Exception {
+        int port = URI.create(api.url()).getPort();
+        try (var kept = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            var answers = new BufferedReader(new InputStreamReader(kept.getInputStream(), US_ASCII));
+            send(kept, "GET", "");
+            assertThat(answers.readLine()).contains("404");
+            var stalled = new CompletableFuture<Void>();
+            var resumed = new CompletableFuture<Void>();
+            loop.execute(() -> {
+                stalled.complete(null);
+                resumed.join();
+            });
+            stalled.get();
+            try (var givenUp = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                send(givenUp, "PUT", "earlier");
+            }
+            send(kept, "PUT", "later");
+            resumed.complete(null);
+            tenure.nextCommit().accept(Commit.SAVED);
+            assertThat(answers.lines().filter(line -> line.startsWith("HTTP")).findFirst())
+                    .hasValue("HTTP/1.1 204 No Content");
+        }
+
+        // This connection is taken in after the one that was given up, so any commit from that one is queued ahead.
+        var last = call("PUT", shop, "last");
+        tenure.nextCommit().accept(Commit.SAVED);
+
+        assertThat(tenure.state("shop")).asString(US_ASCII).isEqualTo("last");
+        assertThat(last.get().statusCode()).isEqualTo(204);
+    }
+
+    private void send(Socket socket, String method, String body) throws IOException {
+        String request = "%s /v1/state HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(method, shop, body.length(), body);
+        socket.getOutputStream().write(request.getBytes(US_ASCII));
     }
 
     @Test
