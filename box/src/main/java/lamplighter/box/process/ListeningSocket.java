@@ -1,5 +1,6 @@
 package lamplighter.box.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The socket that takes connections to a port of 127.0.0.1, as {@code /proc} shows it. */
-record ListeningSocket(String inode) {
+record ListeningSocket(String inode, String uid) {
     private static final String LISTEN = "0A";
 
     /** 127.0.0.1 and "any", in both families, as a little-endian kernel prints them. */
@@ -31,29 +32,39 @@ record ListeningSocket(String inode) {
                     .map(line -> line.strip().split(" +", -1))
                     .takeWhile(fields -> fields[3].equals(LISTEN))
                     .filter(fields -> fields[1].endsWith(suffix) && ADDRESSES.contains(fields[1].replace(suffix, "")))
-                    .map(fields -> new ListeningSocket(fields[9]))
+                    .map(fields -> new ListeningSocket(fields[9], fields[7]))
                     .findFirst();
         } catch (IOException | UncheckedIOException _) {
             return Optional.empty(); // A kernel without IPv6 has no second table.
         }
     }
 
-    /** True also if the process hides its descriptors, as it can from a guard that is not root. */
+    /** A process may hide its descriptors, as it does from a guard without {@code CAP_SYS_PTRACE}. Then its user must match. */
     boolean mayBeHeldBy(int pid) {
-        try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
-            return descriptors.anyMatch(this::mayBe);
+        Path process = Path.of("/proc", Integer.toString(pid));
+        try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
+            return descriptors.anyMatch(descriptor -> mayBe(descriptor, process));
         } catch (AccessDeniedException _) {
-            return true;
+            return isOfUserOf(process);
         } catch (IOException | UncheckedIOException _) {
             return false; // It has exited.
         }
     }
 
-    private boolean mayBe(Path descriptor) {
+    private boolean mayBe(Path descriptor, Path process) {
         try {
             return Files.readSymbolicLink(descriptor).toString().equals("socket:[" + inode + "]");
         } catch (IOException e) {
-            return e instanceof AccessDeniedException;
+            return e instanceof AccessDeniedException && isOfUserOf(process);
+        }
+    }
+
+    /** A socket belongs to the file-system user of the process that made it, which is the last of the four ids. */
+    private boolean isOfUserOf(Path process) {
+        try (Stream<String> lines = Files.lines(process.resolve("status"), ISO_8859_1)) {
+            return lines.anyMatch(line -> line.startsWith("Uid:") && line.endsWith("\t" + uid));
+        } catch (IOException | UncheckedIOException _) {
+            return false; // It has exited.
         }
     }
 }
