@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A damaged bucket stops the serving with a reason, and {@code recover} brings it back above every generation. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -58,14 +60,23 @@ class DamageIT {
         assertServedAbove(forgotten, 1);
     }
 
-    @Test
-    void theStoreComesBackWithAnEmptyDisk() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theStoreComesBackWithAnEmptyDisk(boolean bucketIsMadeAgain) throws IOException {
         long forgotten = generation(edge.served(SHOP));
         Path export = Files.writeString(dir.resolve("export.csv"), cluster.ok("hosts", "export"));
 
         swapDisk(Files.createDirectory(dir.resolve("empty")));
 
-        assertStopped();
+        if (bucketIsMadeAgain) {
+            try (var storedObjects = cluster.storedObjects()) {
+                storedObjects.createBucket();
+            }
+            assertStopped();
+        } else {
+            edge.awaitReply(SHOP, reply -> reply.statusCode() == 503);
+            assertThat(edge.log()).contains("NoSuchBucket", "lamplighter recover");
+        }
         assertThat(cluster.ok("recover")).contains("import your list again");
         cluster.ok("hosts", "import", export.toString());
         assertServedAbove(forgotten, 0);

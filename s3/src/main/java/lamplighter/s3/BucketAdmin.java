@@ -41,7 +41,7 @@ public final class BucketAdmin {
     public void createIfMissing() {
         Reply look = get(Map.of(
                 "list-type", "2", "max-keys", "1", "prefix", config.location().prefix()));
-        if (!look.saysMissing()) {
+        if (!look.saysNoSuchBucket()) {
             requireOk(look);
             return;
         }

@@ -65,8 +65,13 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
     }
 
     /** Only the store's own word counts: a bare 404 from a misrouted proxy must not look like a lost object. */
-    boolean saysMissing() {
-        return status == 404 && (code().equals("NoSuchKey") || code().equals("NoSuchBucket"));
+    boolean saysNoSuchKey() {
+        return status == 404 && code().equals("NoSuchKey");
+    }
+
+    /** It says nothing of any object: MinIO answers so while its drive is away, and then has everything again. */
+    boolean saysNoSuchBucket() {
+        return status == 404 && code().equals("NoSuchBucket");
     }
 
     Failure failure() {
@@ -80,17 +85,22 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
         if ((status >= 500 && status != 501) || status == 408 || status == 409 || code.equals("RequestTimeout")) {
             return new Failure(Kind.UNAVAILABLE, reason);
         }
-        return new Failure(Kind.REJECTED, reason + advice(code));
+        // S3 redirects with 307 while DNS catches up with a new bucket, and an expired token is renewed.
+        boolean mayPass = saysNoSuchBucket() || status == 307 || code.equals("ExpiredToken");
+        return new Failure(Kind.REJECTED, reason + advice(code), mayPass);
     }
 
     private String advice(String code) {
         String region = headers.get("x-amz-bucket-region", errorField("Region"));
-        if (!region.isEmpty() && status != 403) {
+        if (!region.isEmpty() && status != 403 && status != 404) {
             return " (the bucket is in " + region + "; set AWS_REGION)";
         }
         return switch (code) {
             case "InvalidAccessKeyId", "SignatureDoesNotMatch" ->
                 " (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)";
+            case "NoSuchBucket" ->
+                " (check --bucket and the store; run 'lamplighter init' for a new cluster, or 'lamplighter recover'"
+                        + " if the bucket was deleted)";
             case "AccessDenied" -> " (check the policy of these credentials)";
             case "RequestTimeTooSkewed" -> " (this machine's clock is more than 15 minutes from the store's)";
             case "" -> " (not an S3 error; check --endpoint)";

@@ -7,7 +7,6 @@ import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 import io.netty.channel.EventLoop;
 import java.time.Clock;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -53,7 +52,7 @@ public final class S3Bucket implements Bucket {
                 got -> switch (got.status()) {
                     case 200 -> new GetResult.Found(got.body(), got.tag(), got.modified(), got.now());
                     case 304 -> new GetResult.Unchanged(got.now());
-                    default -> got.saysMissing() ? new GetResult.Missing(got.now()) : got.failure();
+                    default -> got.saysNoSuchKey() ? new GetResult.Missing(got.now()) : got.failure();
                 });
     }
 
@@ -70,7 +69,7 @@ public final class S3Bucket implements Bucket {
         call(request, reply, failure -> failure, got -> switch (got.status()) {
             case 200 -> new PutResult.Applied(got.tag(), got.now());
             case 412 -> new PutResult.Refused();
-            default -> got.saysMissing() ? new PutResult.Refused() : got.failure();
+            default -> got.saysNoSuchKey() ? new PutResult.Refused() : got.failure();
         });
     }
 
@@ -80,12 +79,11 @@ public final class S3Bucket implements Bucket {
         if (continuation != null) {
             query.put("continuation-token", continuation);
         }
-        call(new Request(GET, "", query, Map.of()), reply, failure -> failure, got -> {
-            if (got.status() == 200) {
-                return Listing.parse(got.text(), prefix, got.now());
-            }
-            return got.saysMissing() ? new ListResult.Page(List.of(), null, got.now()) : got.failure();
-        });
+        call(
+                new Request(GET, "", query, Map.of()),
+                reply,
+                failure -> failure,
+                got -> got.status() == 200 ? Listing.parse(got.text(), prefix, got.now()) : got.failure());
     }
 
     @Override
@@ -94,7 +92,7 @@ public final class S3Bucket implements Bucket {
                 new Request(DELETE, prefix + key, Map.of(), Map.of()),
                 reply,
                 failure -> failure,
-                got -> got.status() / 100 == 2 || got.saysMissing() ? new DeleteResult.Deleted() : got.failure());
+                got -> got.status() / 100 == 2 || got.saysNoSuchKey() ? new DeleteResult.Deleted() : got.failure());
     }
 
     public BucketAdmin admin() {

@@ -107,7 +107,7 @@ class S3BucketTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"412, PreconditionFailed", "404, NoSuchKey", "404, NoSuchBucket"})
+    @CsvSource({"412, PreconditionFailed", "404, NoSuchKey"})
     void aFailedConditionIsARefusal(int status, String code) {
         server.script = _ -> error(status, code);
         assertThat(client.create()).isEqualTo(new PutResult.Refused());
@@ -119,6 +119,27 @@ class S3BucketTest {
         assertThat(client.get()).isEqualTo(new GetResult.Missing(NOON));
         server.script = _ -> reply(404, "<html>no route</html>");
         assertFailure(client.get(), Kind.REJECTED, "check --endpoint");
+    }
+
+    @Test
+    void aMissingBucketIsNoVerdictOnAnyObject() {
+        server.script = _ -> error(404, "NoSuchBucket");
+        ListResult listed = client.call((s3, reply) -> s3.list("beats/", null, reply));
+
+        assertThat(List.of(client.get(), client.create(), client.delete(), listed))
+                .allSatisfy(result -> assertFailure(result, Kind.REJECTED, "run 'lamplighter init'"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "404, NoSuchBucket, true",
+        "307, TemporaryRedirect, true",
+        "400, ExpiredToken, true",
+        "403, AccessDenied, false"
+    })
+    void someRejectionsPassByThemselves(int status, String code, boolean mayPass) {
+        server.script = _ -> error(status, code);
+        assertThat(((Failure) client.get()).mayPass()).isEqualTo(mayPass);
     }
 
     @Test

@@ -174,10 +174,13 @@ abstract class StoreContract {
     }
 
     @Test
-    void aMissingBucketReadsAsEmpty() {
+    void aMissingBucketIsNotMistakenForAnEmptyOne() {
         try (Node elsewhere = server.node("s3://never-made")) {
-            assertThat(get(elsewhere, "cluster", null)).isInstanceOf(GetResult.Missing.class);
-            assertThat(list(elsewhere, "beats/", null).entries()).isEmpty();
+            ListResult listed = elsewhere
+                    .<ListResult>start(reply -> elsewhere.context().bucket().list("beats/", null, reply))
+                    .join();
+            assertThat(List.of(get(elsewhere, "cluster", null), listed))
+                    .allMatch(result -> as(Failure.class, result).reason().contains("NoSuchBucket"));
         }
     }
 

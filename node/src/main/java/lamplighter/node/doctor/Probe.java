@@ -54,9 +54,7 @@ final class Probe {
 
     /** Creates a key that nobody has used. */
     ETag create(String key) {
-        return put(write(key, null))
-                .orElseThrow(() -> new Unfit(
-                        "a new key cannot be created; if the bucket is missing, `lamplighter init` makes it"));
+        return put(write(key, null)).orElseThrow(() -> new Unfit("a new key cannot be created"));
     }
 
     CompletableFuture<PutResult> putOnce(Write write) {

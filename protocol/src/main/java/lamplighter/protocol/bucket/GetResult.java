@@ -8,6 +8,6 @@ public sealed interface GetResult permits GetResult.Found, GetResult.Unchanged, 
 
     record Unchanged(StoreTime now) implements GetResult {}
 
-    /** No such key, or no such bucket. */
+    /** No such key. A missing bucket is a {@link Failure}. */
     record Missing(StoreTime now) implements GetResult {}
 }

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a list. A listing is no snapshot, and its order is not assured. */
 public sealed interface ListResult permits ListResult.Page, Failure {
-    /** A missing bucket lists as one empty page. */
     record Page(List<Entry> entries, @Nullable String continuation, StoreTime now) implements ListResult {}
 
     record Entry(String key, ETag tag, StoreTime modified, long size) {}

@@ -6,6 +6,6 @@ import lamplighter.protocol.time.StoreTime;
 public sealed interface PutResult permits PutResult.Applied, PutResult.Refused, Failure {
     record Applied(ETag tag, StoreTime now) implements PutResult {}
 
-    /** The condition did not hold (412, or 404 for a missing key or bucket). An earlier copy may be the reason. */
+    /** The condition did not hold (412, or 404 for a missing key). An earlier copy may be the reason. */
     record Refused() implements PutResult {}
 }

@@ -69,6 +69,9 @@ final class CommandDeadline extends InterceptedContext {
             if (result instanceof Failure failure) {
                 judge(failure, sent);
             } else {
+                if (answeredAt.equals(LocalTick.LONG_AGO)) {
+                    rejections = 0;
+                }
                 answeredAt = now();
                 failingSince = null;
             }
@@ -77,7 +80,8 @@ final class CommandDeadline extends InterceptedContext {
     }
 
     private void judge(Failure failure, LocalTick sent) {
-        if (failure.kind() == Failure.Kind.REJECTED) {
+        boolean everAnswered = !answeredAt.equals(LocalTick.LONG_AGO);
+        if (failure.kind() == Failure.Kind.REJECTED && !(everAnswered && failure.mayPass())) {
             rejections++;
             // Calls sent together fail together, and say no more than one of them.
             if (rejections == 1) {
@@ -88,7 +92,7 @@ final class CommandDeadline extends InterceptedContext {
             }
         }
         failingSince = requireNonNullElse(failingSince, sent.orLater(answeredAt));
-        Duration limit = answeredAt.equals(LocalTick.LONG_AGO) ? FOR_FIRST_ANSWER : FOR_OUTAGE;
+        Duration limit = everAnswered ? FOR_OUTAGE : FOR_FIRST_ANSWER;
         if (outer.elapsed(failingSince, limit)) {
             throw new OperatorException(
                     OperatorException.Kind.UNAVAILABLE,

@@ -1,0 +1,42 @@
+package lamplighter.protocol.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.LocalTick;
+import org.junit.jupiter.api.Test;
+
+class CommandDeadlineTest {
+    private static final Failure NO_BUCKET = new Failure(Failure.Kind.REJECTED, "404 NoSuchBucket", true);
+
+    private final TestCluster cluster = new TestCluster(1, 4);
+    private final TestWorld world = cluster.world;
+
+    @Test
+    void aRejectionThatMayPassIsAnOutageOnceTheBucketHasAnswered() {
+        var session = new Session(cluster.context);
+        world.await(session.run(Session::roster));
+
+        world.failWith(NO_BUCKET);
+        CompletableFuture<Roster> roster = session.run(Session::roster);
+        world.runFor(Duration.ofSeconds(15));
+        world.failWith(null);
+
+        assertThat(world.await(roster).members()).isEmpty();
+    }
+
+    @Test
+    void aBucketThatWasNeverThereIsReportedQuickly() {
+        LocalTick began = cluster.context.now();
+        world.failWith(NO_BUCKET);
+
+        assertThatThrownBy(cluster::status).hasMessageContaining("NoSuchBucket");
+        assertThat(cluster.context.now().since(began)).isLessThan(Duration.ofSeconds(3));
+    }
+}
