@@ -124,6 +124,14 @@ public final class TestCluster {
         boxes.remove(box);
     }
 
+    /** As SIGTERM does. */
+    public void shutDown(String box) {
+        var drained = new CompletableFuture<Void>();
+        boxes.get(box).drain(() -> drained.complete(null));
+        world.await(drained);
+        powerOff(box);
+    }
+
     public void settle() {
         for (int tries = 0; !(status().settled() && status().roster().members().size() == boxes.size()); tries++) {
             assertThat(tries).as("the fleet settles").isLessThan(120);

@@ -31,7 +31,7 @@ abstract class EmptyingCommand extends ReportingCommand {
         int moved = await(context -> empty(context, box, timeout));
         report(
                 object().put("box", box).put("slots_moved", moved),
-                "%s is empty: %s moved. It stays so until 'lamplighter undrain %s'."
+                "%s is empty: %s moved. It stays so until 'lamplighter undrain %s', unless no other box is left."
                         .formatted(box, Words.count(moved, "slot"), box));
         return 0;
     }

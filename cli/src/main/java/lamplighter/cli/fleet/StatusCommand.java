@@ -111,12 +111,20 @@ public final class StatusCommand extends ReportingCommand {
         status.examples()
                 .forEach(dark -> summary.row(
                         "Dark", dark.row().hostname() + ": " + dark.slotStatus().whyDark()));
+        noteRest(summary, "Dark", status.darkHostnames() - status.examples().size());
         status.boxes().stream()
                 .flatMap(box -> box.failingApps().stream()
                         .map(app -> "app %s on %s: %s".formatted(app.app(), box.name(), app.trouble())))
                 .limit(FAILING_SHOWN)
                 .forEach(line -> summary.row("Failing", line));
+        noteRest(summary, "Failing", failingApps(status) - (long) FAILING_SHOWN);
         return beating(status).isEmpty() ? summary.toString() : "%s%n%n%s".formatted(summary, pools(status));
+    }
+
+    private static void noteRest(Table summary, String label, long rest) {
+        if (rest > 0) {
+            summary.row(label, "and %s more; see 'lamplighter hosts list --dark'".formatted(Words.number(rest)));
+        }
     }
 
     private static List<String> unconfirmed(Roster roster) {

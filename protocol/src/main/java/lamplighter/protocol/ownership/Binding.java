@@ -212,6 +212,13 @@ public record Binding(
         return slot >= roster.slots() && generation <= roster.floor() && (owner != null || !states.isEmpty());
     }
 
+    /** An owner, past or present, that has left the roster but may still be serving, cut off with its witnesses. */
+    public Optional<Owner> rider(Roster roster) {
+        return Stream.concat(awaits.stream(), Stream.ofNullable(owner).filter(roster::hasLeft))
+                .filter(earlier -> !roster.knowsStopped(earlier))
+                .findFirst();
+    }
+
     /** False only if no app of that name was ever deleted here. */
     public boolean mayHavePurged(String app) {
         return purged.containsKey(app) || purged.size() >= PURGES_KEPT;

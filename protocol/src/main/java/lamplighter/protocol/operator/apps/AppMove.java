@@ -123,7 +123,7 @@ public final class AppMove {
         } else if (owner == null) {
             return completedFuture(false);
         } else if (owner.number() == target.number()) {
-            return completedFuture(true);
+            return completedFuture(!placed.hasRider());
         }
         var orders = new Orders(session, Progress.NONE);
         return placed.binding().order() != null

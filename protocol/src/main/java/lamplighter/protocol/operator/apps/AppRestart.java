@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.apps;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +21,7 @@ import lamplighter.protocol.time.Spans;
  * its other apps keep running.
  *
  * <p>The request is a field of the binding. It goes when the owner has carried it out, or with the next claim, which no
- * earlier run outlives either.
+ * earlier run outlives either. But a box that rides out an outage hears of neither, and must be known to have stopped.
  */
 public final class AppRestart {
     private final Session session;
@@ -45,7 +43,7 @@ public final class AppRestart {
         return app.read(session).thenCompose(placed -> {
             Member owner = placed.owner();
             if (owner == null) {
-                return completedFuture(Optional.empty());
+                return await(limit).thenApply(_ -> Optional.empty());
             }
             // It would drop the request with its next commit, which looks just like an answer.
             if (Cluster.isOldRelease(owner.profile().version())) {
@@ -59,20 +57,22 @@ public final class AppRestart {
             return Futures.write(
                             session.context(), asked.replacing(placed.stored().tag()))
                     .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed
-                            ? await(owner, limit).thenApply(_ -> Optional.of(owner.box()))
+                            ? new Orders(session, Progress.NONE)
+                                    .touch(List.of(app.slot()))
+                                    .thenCompose(_ -> await(limit))
+                                    .thenApply(_ -> Optional.of(owner.box()))
                             : run(limit));
         });
     }
 
-    private CompletableFuture<Void> await(Member owner, Duration limit) {
-        return new Orders(session, Progress.NONE)
-                .touch(List.of(app.slot()))
-                .thenCompose(_ -> session.await(
-                        limit,
-                        () -> "%s has not restarted %s within %s, but still will; see 'lamplighter apps show %s'"
-                                .formatted(owner.box(), app.name(), Spans.text(limit), app.name()),
-                        () -> app.read(session)
-                                .thenApply(placed -> placed.owner() == null
+    private CompletableFuture<Void> await(Duration limit) {
+        return session.await(
+                limit,
+                () -> "%s has not been restarted within %s, but still will be; see 'lamplighter apps show %s'"
+                        .formatted(app.name(), Spans.text(limit), app.name()),
+                () -> app.read(session)
+                        .thenApply(placed -> !placed.hasRider()
+                                && (placed.owner() == null
                                         || !placed.binding().restarts().containsKey(app.name()))));
     }
 }

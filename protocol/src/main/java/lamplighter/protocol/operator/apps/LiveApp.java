@@ -44,6 +44,10 @@ record LiveApp(String name, int slot) {
             return stored.binding();
         }
 
+        boolean hasRider() {
+            return binding().rider(roster).isPresent();
+        }
+
         /** Null if the slot is released, or its owner has left the roster. */
         @Nullable
         Member owner() {

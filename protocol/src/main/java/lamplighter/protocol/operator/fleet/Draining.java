@@ -18,6 +18,7 @@ import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.operator.status.OwnerSurvey;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
@@ -34,13 +35,16 @@ public final class Draining {
     private final String box;
     private final Progress progress;
 
-    /** The slots of which the box has been seen to be the heir, and those of them that no other box owns yet. */
+    /** The slots of which the box has been seen to be the heir or owner, and those of them that no other box owns yet. */
     private final Set<Integer> given = new HashSet<>();
 
     private final SortedSet<Integer> left = new TreeSet<>();
 
     /** The box's beat when nothing was left. */
     private @Nullable Beat earlierBeat;
+
+    /** Whether the box was marked before, and so may have released some slots. */
+    private boolean repeated;
 
     private Draining(Session session, String box, Progress progress) {
         this.session = session;
@@ -79,6 +83,7 @@ public final class Draining {
                 .thenCompose(roster -> new Beats(session).read(box).thenApply(beat -> {
                     if (beat.isEmpty()
                             && roster.named(box) == null
+                            && !isUnconfirmed(roster)
                             && !roster.drained().contains(box)) {
                         throw new OperatorException(
                                 OperatorException.Kind.NOT_FOUND,
@@ -91,16 +96,37 @@ public final class Draining {
     private CompletableFuture<Void> mark() {
         return checkKnown().thenCompose(roster -> {
             noteSlots(roster);
+            repeated = roster.drained().contains(box);
             return setDrained(true);
         });
+    }
+
+    /** Slots that have another heir already, as after a drain that timed out. One that was released does not say by whom. */
+    private CompletableFuture<Void> noteStrays() {
+        var slots = new Slots(session, Progress.NONE);
+        return OwnerSurvey.unsettledSlots(session)
+                .thenCompose(unsettled -> session.each(
+                        unsettled,
+                        "",
+                        Progress.NONE,
+                        slot -> slots.find(slot)
+                                .thenAccept(found -> found.map(Slots.Stored::binding)
+                                        .filter(binding -> binding.owner() == null
+                                                ? repeated && binding.generation() > 0
+                                                : binding.owner().box().equals(box))
+                                        .ifPresent(_ -> note(slot)))));
+    }
+
+    private void note(int slot) {
+        given.add(slot);
+        left.add(slot);
     }
 
     /** Wardens may name the box an heir until they have seen the mark, so every roster that is read counts. */
     private void noteSlots(Roster roster) {
         for (int slot = 0; slot < roster.slots(); slot++) {
             if (isOurs(roster.heir(slot))) {
-                given.add(slot);
-                left.add(slot);
+                note(slot);
             }
         }
     }
@@ -125,12 +151,13 @@ public final class Draining {
     }
 
     private CompletableFuture<Integer> awaitEmpty(Duration limit) {
-        return session.await(
+        return noteStrays()
+                .thenCompose(_ -> session.await(
                         limit,
                         () ->
-                                "%s is marked as drained, but is not empty after %s; 'lamplighter evict %s' does not need its help"
+                                "%s is marked as drained, but its hostnames have not all moved after %s; see 'lamplighter status'. 'lamplighter evict %s' does not need its help"
                                         .formatted(box, Spans.text(limit), box),
-                        () -> session.roster().thenCompose(this::isEmpty))
+                        () -> session.roster().thenCompose(this::isEmpty)))
                 .thenApply(_ -> given.size());
     }
 
@@ -173,7 +200,7 @@ public final class Draining {
     private CompletableFuture<Boolean> holdsNothing(Roster roster) {
         Member member = roster.named(box);
         if (member == null) {
-            return completedFuture(true);
+            return completedFuture(!isUnconfirmed(roster));
         }
         return new Beats(session).read(box).thenApply(stored -> {
             Beat beat = stored.map(Beats.Stored::beat).orElse(null);
@@ -191,10 +218,14 @@ public final class Draining {
         if (roster.members().stream().allMatch(member -> roster.drained().contains(member.box()))) {
             throw new OperatorException(
                     OperatorException.Kind.UNAVAILABLE,
-                    "%s is marked as drained, but no other box can take its hostnames; start one, or run 'lamplighter undrain %s'"
+                    "%s is marked as drained, but no other box can take its hostnames, so it serves them while it runs; start another, or run 'lamplighter undrain %s'"
                             .formatted(box, box));
         }
         return completedFuture(false);
+    }
+
+    private boolean isUnconfirmed(Roster roster) {
+        return roster.unconfirmed().stream().anyMatch(gone -> gone.box().equals(box));
     }
 
     private boolean isOurs(@Nullable Member member) {

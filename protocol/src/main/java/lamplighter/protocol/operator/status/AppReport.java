@@ -23,6 +23,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.StoreTime;
@@ -68,8 +69,7 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus sl
     }
 
     private AppReport moving(Row row) {
-        String why = "it is being given to app " + row.movingTo() + "; if that lasts, repeat the command";
-        return new AppReport(rows, binding, SlotStatus.dark(why, null), now);
+        return new AppReport(rows, binding, SlotStatus.moving(row), now);
     }
 
     /** How much state the app has committed, or nothing if it has none or that is about to be purged. */
@@ -110,8 +110,12 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus sl
                     SlotStatus.dark(Slots.damageTo(rows.getFirst().slot()) + "; run 'lamplighter recover'", null));
         }
         Owner owner = binding.owner();
-        var beat =
-                owner == null ? completedFuture(Optional.<Beats.Stored>empty()) : new Beats(session).read(owner.box());
+        // The beat that matters is the owner's, and failing an owner, the heir's.
+        Member concerned =
+                owner == null || roster.hasLeft(owner) ? roster.heir(binding.slot()) : roster.member(owner.number());
+        var beat = concerned == null
+                ? completedFuture(Optional.<Beats.Stored>empty())
+                : new Beats(session).read(concerned.box());
         boolean belowFloor = rows.stream().anyMatch(row -> row.isLive() && binding.generation() <= row.floor());
         return beat.thenCombine(
                 Futures.object(session.context(), EdgeDirectory.KEY),
@@ -124,7 +128,8 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus sl
                                                 + " has yet to raise the generation",
                                         null)
                                 : SlotStatus.ownedBy(
-                                        member, stored.orElse(null), ReachReports.in(edges.orElse(null), roster))));
+                                        member, stored.orElse(null), ReachReports.in(edges.orElse(null), roster)),
+                        _ -> stored.filter(Beats.Stored::isRunning).isPresent()));
     }
 
     private static OperatorException notFound(String hostname, List<Row> tombstones) {

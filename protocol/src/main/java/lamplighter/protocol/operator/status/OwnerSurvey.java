@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * heir, the beat settles all of them. Only the remaining slots are <em>doubtful</em>, and have their bindings read: in
  * a quiet fleet, none.
  */
-final class OwnerSurvey {
+public final class OwnerSurvey {
     private final Session session;
 
     private final Progress progress;
@@ -61,6 +61,11 @@ final class OwnerSurvey {
                     survey.reach = ReachReports.in(edges.orElse(null), survey.roster);
                     return survey.compare();
                 });
+    }
+
+    /** The slots that may not be with their heirs, by the roster last read. */
+    public static CompletableFuture<List<Integer>> unsettledSlots(Session session) {
+        return begin(session, Progress.NONE).thenApply(survey -> survey.doubtful);
     }
 
     /** Reads the bindings of up to that many doubtful slots. */
@@ -185,6 +190,11 @@ final class OwnerSurvey {
         return this;
     }
 
+    private boolean isRunning(Member member) {
+        Beats.Stored stored = beats.get(member.box());
+        return stored != null && stored.isRunning();
+    }
+
     private void judge(int slot, Optional<Slots.Stored> found, Roster newer) {
         SlotStatus slotStatus = found.map(stored -> SlotStatus.of(
                         stored.binding(),
@@ -192,7 +202,8 @@ final class OwnerSurvey {
                         // One admitted since the beats were read has just beaten.
                         member -> member.admitted() > roster.epoch()
                                 ? new SlotStatus(member, "", null, List.of())
-                                : SlotStatus.ownedBy(member, beats.get(member.box()), reach)))
+                                : SlotStatus.ownedBy(member, beats.get(member.box()), reach),
+                        member -> member.admitted() > roster.epoch() || isRunning(member)))
                 .orElseGet(() -> SlotStatus.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
         byBinding.put(slot, slotStatus);
         if (slotStatus.server() == null || slotStatus.server().number() != newer.heirNumber(slot)) {

@@ -2,6 +2,8 @@ package lamplighter.protocol.operator.status;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
@@ -69,12 +71,22 @@ public record SlotStatus(
         return new SlotStatus(member, "", null, beat.load().apps());
     }
 
-    /** @param roster read after the binding, so that it knows the owner if the owner is alive (rule 8) */
-    static SlotStatus of(Binding binding, Roster roster, Function<Member, SlotStatus> ownedBy) {
+    static SlotStatus moving(Row row) {
+        return dark("it is being given to app " + row.movingTo() + "; if that lasts, repeat the command", null);
+    }
+
+    /**
+     * @param roster read after the binding, so that it knows the owner if the owner is alive (rule 8)
+     * @param isRunning the last box to stop stays in the roster, since nobody is left to take it out
+     */
+    static SlotStatus of(
+            Binding binding, Roster roster, Function<Member, SlotStatus> ownedBy, Predicate<Member> isRunning) {
         Owner owner = binding.owner();
         Member heir = roster.heir(binding.slot());
         String next = heir != null
-                ? heir.box() + " has yet to claim it"
+                ? isRunning.test(heir)
+                        ? heir.box() + " has yet to claim it"
+                        : "its heir " + heir.box() + " is not running; start a box if none is"
                 : roster.members().isEmpty() ? "no box is running" : "no box has been chosen for it yet";
         if (owner == null) {
             String past = binding.generation() == 0
@@ -83,10 +95,7 @@ public record SlotStatus(
             return dark(past + ", and " + next, binding.since());
         }
         Member member = roster.member(owner.number());
-        Owner awaited = binding.awaits().stream()
-                .filter(earlier -> !roster.knowsStopped(earlier))
-                .findFirst()
-                .orElse(null);
+        Owner awaited = binding.rider(roster).orElse(null);
         if (awaited != null) {
             return dark(
                     "its last owner %s may still be serving, cut off with its witnesses; if it is off, run 'lamplighter confirm-down %s'"

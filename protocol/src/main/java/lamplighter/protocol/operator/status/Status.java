@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -19,7 +20,8 @@ import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.StoreTime;
 
 /**
- * Whether every hostname has a live owner. A quiet fleet costs one read per box and no binding.
+ * Whether every hostname has a live owner. It reads the catalog as a new edge would, and so meets the same damage. A quiet
+ * fleet costs one more read per box, and no binding.
  *
  * @param darkHostnames a lower bound if some slots are unread
  * @param movingSlots slots that are not yet with their heirs
@@ -43,13 +45,13 @@ public record Status(
 
     public static CompletableFuture<Status> read(Context context, Progress progress) {
         return Session.once(context, session -> {
-            var head = session.catalogs().head();
+            var names = session.catalogs().read(PageRef.namePages());
             // The catalog comes first: its slots were opened before it was written.
-            return head.handle((_, _) -> true)
+            return names.handle((_, _) -> true)
                     .thenCompose(_ -> session.rosterEvenIfHalted())
-                    .thenCompose(_ -> head)
+                    .thenCompose(_ -> names)
                     .thenCompose(catalog -> OwnerSurvey.begin(session, progress)
-                            .thenCompose(survey -> round(session, survey, catalog)));
+                            .thenCompose(survey -> round(session, survey, catalog, catalog.moving())));
         });
     }
 
@@ -62,7 +64,8 @@ public record Status(
         return allServed() && movingSlots == 0 && unreadSlots == 0;
     }
 
-    private static CompletableFuture<Status> round(Session session, OwnerSurvey survey, Catalog earlier) {
+    private static CompletableFuture<Status> round(
+            Session session, OwnerSurvey survey, Catalog earlier, List<Row> moving) {
         return survey.resolve(ROUND).thenCompose(_ -> {
             var dark = new HashMap<Integer, SlotStatus>();
             for (int slot = 0; slot < survey.roster().slots(); slot++) {
@@ -75,17 +78,18 @@ public record Status(
             return session.catalogs().pages(earlier, pages, null).thenCompose(catalog -> {
                 List<Row> rows = catalog.liveIn(dark.keySet());
                 if (rows.isEmpty() && survey.doubtful() > 0) {
-                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog));
+                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, moving));
                 }
-                List<Listing.Entry> examples = rows.stream()
+                List<Listing.Entry> examples = Stream.concat(
+                                rows.stream().map(row -> new Listing.Entry(row, requireNonNull(dark.get(row.slot())))),
+                                moving.stream().map(row -> new Listing.Entry(row, SlotStatus.moving(row))))
                         .limit(EXAMPLES)
-                        .map(row -> new Listing.Entry(row, requireNonNull(dark.get(row.slot()))))
                         .toList();
                 return completedFuture(new Status(
                         survey.roster(),
                         catalog.head(),
                         survey.boxes(),
-                        rows.size(),
+                        rows.size() + (long) moving.size(),
                         survey.moving(),
                         survey.doubtful(),
                         examples,

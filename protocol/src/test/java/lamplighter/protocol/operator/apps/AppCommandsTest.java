@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.AppLoad;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.status.Traffic;
@@ -53,6 +55,24 @@ class AppCommandsTest {
         assertThat(restart()).contains(dead);
 
         assertThat(cluster.status().roster().named(dead)).isNull();
+    }
+
+    @Test
+    void noCommandIsDoneWhileTheLastOwnerMayBeRidingOutAnOutage() {
+        cluster.startBoxes("a", "b");
+        String lost = owner();
+        cluster.powerOff(lost);
+        world.runFor(Duration.ofSeconds(1));
+        Beat last = Beat.decode(world.body(Beat.key(lost))).orElseThrow();
+        var term = new WitnessTerm(1, List.of("edge"), 3500, true);
+        Beat riding = Beat.standIn(last.incarnation(), last.profile(), last.state(), last.admitted(), term);
+        world.store(Beat.key(lost), riding.replacing(null).body());
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThatThrownBy(this::restart).hasMessageContaining("has not been restarted");
+        assertThatThrownBy(() -> move(lost.equals("a") ? "b" : "a")).hasMessageContaining("has not reached");
+        assertThatThrownBy(() -> world.await(Draining.evict(cluster.context, lost, LIMIT, Progress.NONE)))
+                .hasMessageContaining("have not all moved");
     }
 
     @Test

@@ -1,18 +1,24 @@
 package lamplighter.protocol.operator.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.Links;
@@ -160,6 +166,81 @@ class FleetReportsTest {
 
         assertThat(servers()).containsOnly("b");
         assertThat(cluster.status().roster().departures().getLast().cause()).contains("evicted");
+    }
+
+    @Test
+    void evictAfterADrainThatTimedOutWaitsForTheNewOwners() {
+        var wide = new TestCluster(1, 2000);
+        wide.startBoxes("a", "b");
+        wide.add(TestCluster.numbered("a", 2000));
+        wide.settle();
+        wide.world.await(ClusterSettings.set(wide.context, settings -> settings.withBudget(300)));
+        wide.powerOff("a");
+        assertThatThrownBy(
+                        () -> wide.world.await(Draining.drain(wide.context, "a", Duration.ofSeconds(2), Progress.NONE)))
+                .hasMessageContaining("marked as drained");
+
+        assertThat(wide.world.await(Draining.evict(wide.context, "a", Duration.ofMinutes(5), Progress.NONE)))
+                .isPositive();
+
+        assertThat(wide.world.keys(Binding.PREFIX))
+                .allMatch(key -> Json.decode(wide.world.body(key), Binding.class)
+                        .orElseThrow()
+                        .owner()
+                        .box()
+                        .equals("b"));
+    }
+
+    @Test
+    void theLastBoxServesThoughItWasEvicted() {
+        cluster.startBoxes("a", "b");
+        cluster.add(TestCluster.numbered("a", 20));
+        cluster.settle();
+        world.await(Draining.evict(cluster.context, "a", LIMIT, Progress.NONE));
+
+        cluster.powerOff("b");
+        world.runFor(LIMIT);
+
+        assertThat(servers()).containsOnly("a");
+    }
+
+    @Test
+    void aNameThatIsStuckInAMoveIsDark() {
+        cluster.add(TestCluster.numbered("a", 2));
+        cluster.startBoxes("a");
+        long before = cluster.head().version();
+        TestWorld.Machine interrupted = world.machine("interrupted");
+        var _ = new HostChanges(interrupted.context())
+                .add(List.of(new Assignment("a0.example", "other")), true, Progress.NONE);
+        world.runUntil(() -> cluster.head().version() > before);
+        interrupted.kill();
+
+        assertThat(cluster.status().allServed()).isFalse();
+        assertThat(cluster.status().examples())
+                .extracting(entry -> entry.row().hostname())
+                .containsExactly("a0.example");
+    }
+
+    @Test
+    void aLostPageFailsTheStatusAsItFailsANewEdge() {
+        cluster.add(TestCluster.numbered("a", 1000));
+        cluster.startBoxes("a");
+        world.erase(cluster.head().page(PageRef.ofName("a0.example")).key());
+
+        assertThatThrownBy(cluster::status).hasMessageContainingAll("is missing", "lamplighter recover");
+    }
+
+    @Test
+    void aBoxThatHasStoppedIsNotSaidToBeAboutToClaim() {
+        cluster.add("a.example", null);
+        cluster.startBoxes("a");
+        cluster.shutDown("a");
+        world.runFor(LIMIT);
+
+        assertThat(List.of(
+                        cluster.explain("a.example").slotStatus().whyDark(),
+                        servers().getFirst()))
+                .noneMatch(why -> why.contains("yet to claim"));
     }
 
     private List<String> servers() {
