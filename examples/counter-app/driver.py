@@ -1,86 +1,133 @@
-#!/usr/bin/env python3
-"""An example `--app-driver`, with a process group standing in for a container.
+#!/usr/bin/env -S python3 -S
+"""An example `--app-driver`, with a mark that processes inherit standing in for a container.
 
 A real driver would call `podman run`, `stop`, `kill`, `pause`, `unpause` and `ps` at the same six places.
 It runs the program in DRIVER_PROGRAM (default: counter.py) and keeps its records under DRIVER_DIR:
 
     lamplighter box --app-driver examples/counter-app/driver.py --app-env DRIVER_DIR=/var/lib/counter-driver ...
+
+The quicker `freeze` is, the more apps a box can run, so it imports little.
 """
 
-import contextlib
-import fcntl
 import os
-import signal
-import socket
-import subprocess
+import resource
 import sys
 import time
-from pathlib import Path
+import zlib
 
 POLL_S = 0.01
+RLIMIT_LOCKS = 10
+SIGKILL, SIGTERM, SIGCONT, SIGSTOP = 9, 15, 18, 19
 
 
-def records() -> Path:
-    """The folder with one record for each app of this box. A record holds a process group's id."""
-    folder = Path(os.environ["DRIVER_DIR"], os.environ["LAMPLIGHTER_BOX"])
-    folder.mkdir(parents=True, exist_ok=True)
-    return folder
+def records() -> str:
+    """The folder with a file for each app that this box has started. It holds the id of the app's first process."""
+    return f"{os.environ['DRIVER_DIR']}/{os.environ['LAMPLIGHTER_BOX']}"
 
 
-def own_record() -> Path:
-    """The record of the app that this call is about."""
-    return records() / os.environ["LAMPLIGHTER_APP"]
+def mark_for(app: str) -> int:
+    """What the app's processes have as their limit on file locks, which Linux passes on and does not enforce."""
+    name = f"{records()}/{app}".encode()
+    return zlib.crc32(name) << 30 ^ zlib.crc32(name[::-1])
 
 
-def is_running(record: Path) -> bool:
-    """An app inherits a lock on its record, so neither a reboot nor a reused id can pass for a running app."""
-    with record.open("a") as file:
+def read(pid: int, file: str) -> bytes:
+    """One of the process's files in /proc."""
+    with open(f"/proc/{pid}/{file}", "rb") as text:
+        return text.read()
+
+
+def mark_of(pid: int) -> int:
+    """The process's hard limit on file locks, or -1."""
+    try:
+        return resource.prlimit(pid, RLIMIT_LOCKS)[1]
+    except PermissionError:  # Another user's, which only root could signal.
+        limit = b"" if os.getuid() else read(pid, "limits").partition(b"Max file locks")[2][:50].split()[1]
+        return int(limit) if limit.isdigit() else -1
+
+
+def processes(marks: set[int]) -> dict[int, int]:
+    """The live processes with any of these marks, and the mark of each."""
+    found = {}
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         try:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return True
-        return False
+            if (mark := mark_of(pid)) in marks and not has_exited(pid):
+                found[pid] = mark
+        except (ProcessLookupError, FileNotFoundError, IndexError):
+            continue  # It has just gone.
+    return found
+
+
+def has_exited(pid: int) -> bool:
+    """Whether it is a zombie with no thread left."""
+    fields = read(pid, "stat").rpartition(b")")[2].split()
+    return fields[0] == b"Z" and fields[17] == b"1"
+
+
+def own_processes() -> set[int]:
+    """The processes of the app that this call is about."""
+    return set(processes({mark_for(os.environ["LAMPLIGHTER_APP"])}))
 
 
 def start() -> None:
     """Starts the app apart from this command, and prints its address once it listens."""
-    program = os.environ.get("DRIVER_PROGRAM", str(Path(__file__).with_name("counter.py")))
-    with own_record().open("w") as record:
-        fcntl.flock(record, fcntl.LOCK_EX)
+    import socket
+    import subprocess
 
-        def write_own_id() -> None:
-            # Written before the program runs, so no app goes unrecorded even if this command is killed.
-            os.write(record.fileno(), str(os.getpid()).encode())
-
-        app = subprocess.Popen(
-            [program],
-            stdout=sys.stderr,
-            pass_fds=[record.fileno()],
-            start_new_session=True,
-            preexec_fn=write_own_id,  # noqa: PLW1509 - this program has one thread
-        )
+    name = os.environ["LAMPLIGHTER_APP"]
+    program = os.environ.get("DRIVER_PROGRAM", os.path.join(os.path.dirname(__file__), "counter.py"))
+    os.makedirs(records(), exist_ok=True)
+    # Recorded and marked before the program runs, so no app goes unlisted even if this command is killed.
+    with open(f"{records()}/{name}", "w") as record:
+        resource.setrlimit(RLIMIT_LOCKS, (mark_for(name), mark_for(name)))
+        app = subprocess.Popen([program], stdout=sys.stderr, start_new_session=True)
+        record.write(str(app.pid))
     port = int(os.environ["PORT"])
     while app.poll() is None:
-        with contextlib.suppress(ConnectionRefusedError), socket.create_connection(("127.0.0.1", port)):
-            print(f"127.0.0.1:{port}")
-            return
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)) == 0:
+                print(f"127.0.0.1:{port}")
+                return
         time.sleep(POLL_S)
     sys.exit(f"the app exited with status {app.returncode}")
 
 
-def send(number: signal.Signals) -> None:
-    """Signals the app's process group, if the app is running."""
-    record = own_record()
-    if is_running(record):
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(int(record.read_text()), number)
+def send(number: int, pids: set[int]) -> None:
+    """Signals children before their parents, whose death could thaw them."""
+    for pid in sorted(pids, reverse=True):
+        try:
+            os.kill(pid, number)
+        except ProcessLookupError:
+            continue
 
 
-def end(number: signal.Signals) -> None:
-    """Signals the app, and returns once it is gone."""
-    send(number)
-    while is_running(own_record()):
+def sweep(number: int) -> None:
+    """Signals the app's processes, and those that they started meanwhile."""
+    signalled: set[int] = set()
+    while others := own_processes() - signalled:
+        send(number, others)
+        signalled |= others
+
+
+def stop() -> None:
+    """Asks once, so that what the app starts in order to save its state is left alone. Returns once all are gone."""
+    send(SIGTERM, own_processes())
+    while own_processes():
+        time.sleep(10 * POLL_S)
+
+
+def kill() -> None:
+    """Returns once all are gone."""
+    while pids := own_processes():
+        send(SIGKILL, pids)
         time.sleep(POLL_S)
+
+
+def list_apps() -> None:
+    """An app runs for as long as any of its processes does."""
+    apps = {mark_for(app): app for app in (os.listdir(records()) if os.path.exists(records()) else [])}
+    for mark in set(processes(set(apps)).values()):
+        print(apps[mark])
 
 
 def main() -> None:
@@ -89,16 +136,15 @@ def main() -> None:
         case ["start"]:
             start()
         case ["stop"]:
-            end(signal.SIGTERM)
+            stop()
         case ["kill"]:
-            end(signal.SIGKILL)
+            kill()
         case ["freeze"]:
-            send(signal.SIGSTOP)
+            sweep(SIGSTOP)
         case ["thaw"]:
-            send(signal.SIGCONT)
+            send(SIGCONT, own_processes())
         case ["list"]:
-            for record in filter(is_running, records().iterdir()):
-                print(record.name)
+            list_apps()
         case _:
             sys.exit("usage: driver.py start|stop|kill|freeze|thaw|list")
 

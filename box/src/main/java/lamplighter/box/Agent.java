@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lamplighter.box.apps.App;
 import lamplighter.box.apps.AppMetrics;
 import lamplighter.box.apps.BoxHealth;
@@ -48,6 +50,7 @@ public final class Agent implements AutoCloseable {
     private volatile boolean leaving;
     private volatile @Nullable String illness;
     private volatile @Nullable String startTrouble;
+    private volatile @Nullable String guardTrouble;
 
     /** Makes the kind of app that the box runs. */
     public interface AppKind {
@@ -89,6 +92,12 @@ public final class Agent implements AutoCloseable {
                 reportHealth();
             });
         }
+        if (guard != null) {
+            guard.whenTroubleChanges(() -> {
+                guardTrouble = guard.trouble();
+                reportHealth();
+            });
+        }
         LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
     }
 
@@ -126,7 +135,9 @@ public final class Agent implements AutoCloseable {
     }
 
     private Optional<String> complaint() {
-        return Optional.ofNullable(illness).or(() -> Optional.ofNullable(startTrouble));
+        return Stream.of(guardTrouble, illness, startTrouble)
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     private Optional<String> whyUnfit() {

@@ -114,7 +114,7 @@ final class AppOptions {
     }
 
     /** Empty for the demo app. */
-    Optional<RunnerSettings> runner(String box, String identity, Path data) throws IOException {
+    Optional<RunnerSettings> runner(String box, String identity) throws IOException {
         if (Stream.of(command != null, driver != null, demo)
                         .filter(given -> given)
                         .count()
@@ -150,7 +150,6 @@ final class AppOptions {
                 // Cgroups have weights of their own. A driver's guard has an ordinary session until it freezes.
                 command != null && cgroup == null ? Priority.raiseAgent() : Priority.belowAgent(),
                 environment(box, appUser == null || appUser.isRoot()),
-                data.toAbsolutePath().resolve("driver").toString(),
                 startTimeout.toMillis(),
                 stopTimeout.toMillis()));
     }

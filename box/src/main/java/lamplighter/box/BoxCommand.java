@@ -67,11 +67,11 @@ public final class BoxCommand implements Callable<Integer> {
             leaveUnguarded(agent, guard);
             return 1;
         }
-        if (drained.join()) {
-            guard.dismiss();
-        } else {
+        if (!drained.join()) {
             LOG.log(WARNING, "the handover did not finish in time; exiting, so the guard kills the apps and seals");
+            return 1;
         }
+        guard.dismiss();
         return 0;
     }
 

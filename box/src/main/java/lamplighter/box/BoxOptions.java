@@ -112,7 +112,7 @@ final class BoxOptions {
             if (healthInterval.isZero()) {
                 throw new IllegalArgumentException("--health-interval must be more than zero");
             }
-            Optional<RunnerSettings> runner = apps.runner(name, identity(), data);
+            Optional<RunnerSettings> runner = apps.runner(name, identity());
             wakes.check(runner.isPresent());
             makeDataFolder();
             return runner;

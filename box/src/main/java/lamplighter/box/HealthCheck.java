@@ -29,7 +29,7 @@ final class HealthCheck {
             Duration interval,
             Scheduler scheduler,
             BiConsumer<Boolean, String> verdict) {
-        command = new ProcessBuilder(program).redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT);
+        command = new ProcessBuilder(program).redirectOutput(Redirect.DISCARD).redirectError(Program.log());
         command.environment().clear();
         command.environment().putAll(environment);
         this.interval = interval;

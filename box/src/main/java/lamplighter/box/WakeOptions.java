@@ -89,7 +89,7 @@ final class WakeOptions {
     private static ProcessBuilder command(String program, RunnerSettings runner, String app) {
         var line = new ArrayList<>(runner.asAppUser(app));
         line.addAll(List.of("setpriv", "--pdeathsig=KILL", "--", program));
-        var builder = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT);
+        var builder = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Program.log());
         builder.environment().clear();
         builder.environment().putAll(runner.environment());
         builder.environment().put("LAMPLIGHTER_APP", app);

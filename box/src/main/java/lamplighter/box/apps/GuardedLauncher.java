@@ -41,10 +41,13 @@ public final class GuardedLauncher implements Launcher {
 
     @Override
     public OptionalInt launch(Tenure tenure, String app, Runner.Listener listener) {
-        boolean hasRoom = portsByRun.size() < maxAwake;
+        boolean hasRoom = portsByRun.size() < Math.min(maxAwake, guard.mostRuns());
         Optional<Ports.Reservation> free = hasRoom ? ports.reserve() : Optional.empty();
         if (free.isEmpty()) {
-            complain(hasRoom ? "no port of --app-ports is free" : "--max-awake apps are running");
+            String limit = portsByRun.size() < maxAwake
+                    ? "its driver could freeze no more in time"
+                    : "--max-awake apps are running";
+            complain(hasRoom ? "no port of --app-ports is free" : limit);
             return OptionalInt.empty();
         }
         Ports.Reservation port = free.get();

@@ -156,7 +156,7 @@ public final class HostedApps implements Apps {
 
     @Override
     public Duration freezeTime() {
-        return guard == null ? Duration.ZERO : guard.freezeTime();
+        return guard == null ? Duration.ZERO : guard.wantedFreezeTime();
     }
 
     @Override

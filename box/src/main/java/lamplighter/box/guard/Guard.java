@@ -80,7 +80,7 @@ final class Guard implements Runner.Listener {
             Secrets.hide();
             runner.takeCharge();
             var scheduler = context.scheduler();
-            apps = new GuardedApps(scheduler, listener -> runner.newRunner(scheduler, listener), this);
+            apps = new GuardedApps(scheduler, listener -> runner.newRunner(scheduler, listener), this, agent::send);
             // What looks left over may be a live twin's. If so, it keeps until this agent has a lease.
             if (isOnlyGuard.getAsBoolean()) {
                 apps.killLeftovers();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -47,6 +48,8 @@ public final class GuardLink {
     private int lastRun = ThreadLocalRandom.current().nextInt(Run.ID_LIMIT);
     private boolean pinging;
     private volatile boolean heard;
+    private volatile ToAgent.Outlook outlook;
+    private volatile Runnable troubleChanged = () -> {};
     private volatile @Nullable String incarnation;
 
     private record Entry(Run run, Runner.Listener listener, Queue<Consumer<Boolean>> questions) {}
@@ -56,6 +59,8 @@ public final class GuardLink {
             throws IOException {
         this.runner = runner;
         this.scheduler = scheduler;
+        long freezeMillis = runner == null ? 0 : runner.kind().freezeTime().toMillis();
+        outlook = new ToAgent.Outlook(freezeMillis, freezeMillis, Integer.MAX_VALUE, null);
         var command = new ArrayList<>(List.of("setsid"));
         command.addAll(guardCommand);
         process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
@@ -92,8 +97,28 @@ public final class GuardLink {
         pipe.send(new ToGuard.Lease(current, until.nanos()));
     }
 
+    /** How long before the box stops serving the guard begins to freeze the apps that run now. */
     public Duration freezeTime() {
-        return runner == null ? Duration.ZERO : runner.kind().freezeTime();
+        return Duration.ofMillis(outlook.freezeMillis());
+    }
+
+    /** How much of the lease it wants for that. Starts wait until it has enough. */
+    public Duration wantedFreezeTime() {
+        return Duration.ofMillis(outlook.wantedMillis());
+    }
+
+    public int mostRuns() {
+        return outlook.mostRuns();
+    }
+
+    /** Why it may be unable to stop apps, or null. */
+    public @Nullable String trouble() {
+        return outlook.trouble();
+    }
+
+    /** The listener is called on the pipe's thread. */
+    public void whenTroubleChanges(Runnable listener) {
+        troubleChanged = listener;
     }
 
     public void setLapsed(boolean lapsed) {
@@ -149,6 +174,13 @@ public final class GuardLink {
         heard = true;
         switch (message) {
             case ToAgent.Alive _ -> ready.complete(null);
+            case ToAgent.Outlook next -> {
+                String before = trouble();
+                outlook = next;
+                if (!Objects.equals(before, next.trouble())) {
+                    troubleChanged.run();
+                }
+            }
             case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
             case ToAgent.Confirmed(int run, boolean stillRuns) -> scheduler.execute(() -> confirmed(run, stillRuns));
             case ToAgent.Gone(int run, Ending ending) -> scheduler.execute(() -> reports.gone(run, ending));

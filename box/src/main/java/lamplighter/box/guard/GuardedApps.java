@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The guard's rule: an app runs only while the last lease that the agent reported has time left.
  *
  * <p>The guard starts every app itself, so there is no moment at which an app runs and the guard does not know of it.
- * A start waits while apps are frozen, and until what earlier agents left behind is dead.
+ * A start waits while apps are frozen, until what earlier agents left behind is dead, and until the lease is long enough
+ * to freeze one app more.
  */
 final class GuardedApps implements Runner.Listener {
     private static final System.Logger LOG = System.getLogger(GuardedApps.class.getName());
@@ -31,19 +32,35 @@ final class GuardedApps implements Runner.Listener {
     /** Timers stand still while the machine is suspended and the lease does not, so no wait is longer than this. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
+    /** What is left of a lease falls by a fifth between two renewals, and no freeze may fall due then. */
+    private static final double ROOM_TO_START = 1.3;
+
+    private static final double ROOM_WANTED = 1.4;
+
     private final Scheduler scheduler;
+    private final Consumer<ToAgent.Outlook> outlooks;
     private final Runner runner;
     private final Runner.Listener agent;
     private final Deque<Run> waiting = new ArrayDeque<>();
     private final Set<Integer> running = new HashSet<>();
     private LocalTick leaseEnd = LocalTick.LONG_AGO;
+    private ToAgent.@Nullable Outlook outlook;
+
+    /** Holds until the lease is renewed, though the last apps need less time to freeze than all did. */
+    private boolean runningOut;
+
     private boolean lapsed;
     private boolean frozen;
     private int leftoverHunts;
     private Timer nextCheck = Timer.NONE;
     private @Nullable Runnable whenAllGone;
 
-    GuardedApps(Scheduler scheduler, Function<Runner.Listener, Runner> newRunner, Runner.Listener agent) {
+    GuardedApps(
+            Scheduler scheduler,
+            Function<Runner.Listener, Runner> newRunner,
+            Runner.Listener agent,
+            Consumer<ToAgent.Outlook> outlooks) {
+        this.outlooks = outlooks;
         this.scheduler = scheduler;
         this.agent = agent;
         this.runner = newRunner.apply(this);
@@ -51,6 +68,7 @@ final class GuardedApps implements Runner.Listener {
 
     void leaseEnds(LocalTick until) {
         leaseEnd = until;
+        runningOut = false;
         enforce();
     }
 
@@ -126,8 +144,10 @@ final class GuardedApps implements Runner.Listener {
         if (whenAllGone != null) {
             return;
         }
-        Duration left = leaseEnd.since(scheduler.now()).minus(runner.freezeTime());
-        boolean mustFreeze = lapsed || !left.isPositive();
+        report();
+        Duration left = leaseEnd.since(scheduler.now()).minus(runner.freezeTime(running.size()));
+        runningOut |= !left.isPositive();
+        boolean mustFreeze = lapsed || runningOut;
         if (frozen != mustFreeze) {
             frozen = mustFreeze;
             runner.setFrozen(frozen);
@@ -138,7 +158,7 @@ final class GuardedApps implements Runner.Listener {
         if (frozen) {
             return;
         }
-        if (leftoverHunts == 0 && !waiting.isEmpty()) {
+        if (leftoverHunts == 0 && !waiting.isEmpty() && couldFreezeOneMore()) {
             // One start, then the clock again: a burst of starts must not carry us past the deadline.
             nextCheck = scheduler.after(Duration.ZERO, this::enforce);
             Run run = waiting.remove();
@@ -146,6 +166,28 @@ final class GuardedApps implements Runner.Listener {
             runner.start(run);
         } else if (!running.isEmpty()) {
             nextCheck = scheduler.after(Spans.min(left, LONGEST_WAIT), this::enforce);
+        }
+    }
+
+    private boolean couldFreezeOneMore() {
+        Duration needed = runner.freezeTime(running.size() + 1);
+        return running.size() < runner.mostRuns()
+                && (needed.compareTo(runner.freezeTime(running.size())) <= 0
+                        || scheduler
+                                .now()
+                                .plus(Spans.times(needed, ROOM_TO_START))
+                                .isBefore(leaseEnd));
+    }
+
+    private void report() {
+        int most = runner.mostRuns();
+        Duration forAll = runner.freezeTime(Math.max(running.size(), Math.min(most, running.size() + waiting.size())));
+        Duration wanted = forAll.compareTo(runner.freezeTime(0)) > 0 ? Spans.times(forAll, ROOM_WANTED) : forAll;
+        var now = new ToAgent.Outlook(
+                runner.freezeTime(running.size()).toMillis(), wanted.toMillis(), most, runner.trouble());
+        if (!now.equals(outlook)) {
+            outlook = now;
+            outlooks.accept(now);
         }
     }
 }

@@ -2,12 +2,26 @@ package lamplighter.box.guard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import lamplighter.box.process.Ending;
+import org.jspecify.annotations.Nullable;
 
 /** What a guard tells its agent. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
 sealed interface ToAgent {
     /** Answers a ping, and the set-up. */
     record Alive() implements ToAgent {}
+
+    /**
+     * Sent whenever it changes.
+     *
+     * @param freezeMillis how long before the box stops serving the guard begins to freeze its apps
+     * @param wantedMillis how much of the lease it asks to have for that, which takes in the starts that wait
+     * @param trouble why it may be unable to stop apps
+     */
+    record Outlook(
+            long freezeMillis,
+            long wantedMillis,
+            int mostRuns,
+            @Nullable String trouble) implements ToAgent {}
 
     record Started(int run, String address) implements ToAgent {}
 

@@ -18,12 +18,11 @@ final class AppOutput {
     private static final int MAX_LINE_BYTES = 4096;
     private static final int LINES_PER_BURST = 100;
     private static final Duration BURST = Duration.ofMillis(100);
-    private static final long STACK_BYTES = 256 * 1024;
 
     private AppOutput() {}
 
-    static void log(String app, InputStream output) {
-        Thread.ofPlatform().daemon().name("output").stackSize(STACK_BYTES).start(() -> {
+    static Pipe open(String app) throws IOException {
+        return new Pipe(output -> {
             try (output) {
                 copy(output, line -> LOG.log(INFO, "app " + app + ": " + line));
             } catch (IOException | InterruptedException e) {
@@ -49,7 +48,7 @@ final class AppOutput {
     }
 
     /** Returns false at the end of the output. Control characters become spaces, so an app cannot forge a line. */
-    private static boolean readLine(InputStream output, ByteArrayOutputStream line) throws IOException {
+    static boolean readLine(InputStream output, ByteArrayOutputStream line) throws IOException {
         line.reset();
         while (line.size() < MAX_LINE_BYTES) {
             int next = output.read();

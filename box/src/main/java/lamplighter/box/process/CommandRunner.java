@@ -15,8 +15,10 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import lamplighter.box.process.Enclosure.SweepResult;
 import lamplighter.box.process.Linux.Signal;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
+import lamplighter.protocol.time.Spans;
 
 /**
  * Runs {@code --app-command}. A run is every process in its {@link Enclosure}, and it ends when its first process does.
@@ -47,6 +49,8 @@ final class CommandRunner implements Runner {
     private boolean frozen;
     private boolean patrolling;
     private Timer nextSweep = Timer.NONE;
+    private Duration thawedEarlier = Duration.ZERO;
+    private LocalTick thawedAt;
 
     private enum Phase {
         RUNNING,
@@ -60,6 +64,9 @@ final class CommandRunner implements Runner {
         Phase phase = Phase.RUNNING;
         Ending ending = Ending.other("stopped");
 
+        /** On {@link #thawedTime}, once it has been asked. */
+        Duration killAt = Duration.ZERO;
+
         RunState(Run run) {
             port = run.port();
         }
@@ -69,6 +76,7 @@ final class CommandRunner implements Runner {
         this.settings = settings;
         this.scheduler = scheduler;
         this.listener = listener;
+        thawedAt = scheduler.now();
         String cgroup = settings.cgroup();
         AppUser user = settings.user();
         processes = cgroup != null
@@ -85,9 +93,10 @@ final class CommandRunner implements Runner {
         var state = new RunState(run);
         states.put(run.id(), state);
         Process process;
-        try {
+        try (Pipe output = AppOutput.open(run.app())) {
             var builder = new ProcessBuilder(commandLine(run))
                     .redirectInput(new File("/dev/null"))
+                    .redirectOutput(output.redirect())
                     .redirectErrorStream(true);
             builder.environment().clear();
             builder.environment().putAll(run.environment());
@@ -100,7 +109,6 @@ final class CommandRunner implements Runner {
         processes.spawned(process, run.id());
         runsByFirstProcess.put((int) process.pid(), run.id());
         listener.started(run.id(), "127.0.0.1:" + run.port());
-        AppOutput.log(run.app(), process.getInputStream());
         Runnable exited = () -> {
             runsByFirstProcess.remove((int) process.pid(), run.id());
             ended(state, Ending.exited(process.exitValue()));
@@ -154,8 +162,24 @@ final class CommandRunner implements Runner {
         RunState state = states.get(run);
         if (state != null && state.phase == Phase.RUNNING) {
             state.phase = Phase.TO_BE_ASKED;
-            scheduler.after(settings.stopTimeout(), () -> kill(run));
             sweepSoon();
+        }
+    }
+
+    /** How long apps have been able to run. An app cannot save its state while it is frozen. */
+    private Duration thawedTime() {
+        return frozen ? thawedEarlier : thawedEarlier.plus(scheduler.now().since(thawedAt));
+    }
+
+    private void killWhenDue(int run, RunState state) {
+        Duration left = state.killAt.minus(thawedTime());
+        if (!state.equals(states.get(run))) {
+            return;
+        }
+        if (left.isPositive()) {
+            scheduler.after(frozen ? Spans.max(left, LONGEST_PAUSE) : left, () -> killWhenDue(run, state));
+        } else {
+            kill(run);
         }
     }
 
@@ -191,6 +215,8 @@ final class CommandRunner implements Runner {
 
     @Override
     public void setFrozen(boolean frozen) {
+        thawedEarlier = thawedTime();
+        thawedAt = scheduler.now();
         this.frozen = frozen;
         if (states.isEmpty()) {
             return;
@@ -211,7 +237,7 @@ final class CommandRunner implements Runner {
     }
 
     @Override
-    public Duration freezeTime() {
+    public Duration freezeTime(int runs) {
         return RunnerSettings.Kind.COMMAND.freezeTime().plus(priority.possibleDelay());
     }
 
@@ -238,6 +264,8 @@ final class CommandRunner implements Runner {
                 forget(run, state.ending);
             } else if (state.phase == Phase.TO_BE_ASKED && !frozen) {
                 state.phase = Phase.ASKED;
+                state.killAt = thawedTime().plus(settings.stopTimeout());
+                scheduler.after(settings.stopTimeout(), () -> killWhenDue(run, state));
             }
         });
         if (!awaitingLeftovers.isEmpty()

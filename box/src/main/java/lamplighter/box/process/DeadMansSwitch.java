@@ -1,12 +1,17 @@
 package lamplighter.box.process;
 
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,27 +54,45 @@ final class DeadMansSwitch {
 
     /**
      * The calls that were under way are in the guard's process group, and end first. A daemon may still finish a start
-     * that one of them began, so the list must stay empty for a while.
+     * that one of them began, so the list must stay empty for a while. The guard names the apps as they come and go,
+     * because a listing, like a kill, may take longer than the lease has left.
      */
     private static final String KILL_LISTED = """
-            driver=$2 guard=$3
+            driver=$2 guard=$3 at_once=$4
             set -f
-            call() { timeout -s KILL 10 "$driver" "$1"; }
-            read -r _
-            kill -KILL "-$guard"
-            empty=0 passes=0
-            while [ $empty -lt 4 ] && [ $((passes += 1)) -le 120 ]; do
-              apps=$(call list) && [ -z "$apps" ] && empty=$((empty + 1)) || empty=0
+            each() {
+              calls=0
               for app in $apps; do
-                (export LAMPLIGHTER_APP="$app"; call kill) &
+                LAMPLIGHTER_APP=$app timeout -s KILL "$2" "$driver" "$1" &
+                [ $(((calls += 1) % $3)) = 0 ] && wait
               done
               wait
+            }
+            apps=
+            while read -r change name; do
+              others=
+              for app in $apps; do [ "$app" = "$name" ] || others="$others $app"; done
+              [ "$change" = + ] && apps="$others $name" || apps=$others
+            done
+            kill -KILL "-$guard"
+            each freeze 2 "$at_once"
+            empty=0 passes=0
+            while [ $empty -lt 4 ] && [ $((passes += 1)) -le 120 ]; do
+              apps=$(timeout -s KILL 10 "$driver" list) && [ -z "$apps" ] && empty=$((empty + 1)) || empty=0
+              each freeze 2 "$at_once"
+              each kill 10 64
               sleep 1
             done
             """;
 
     private final ProcessBuilder command;
     private final List<String> signature;
+    private final Set<String> apps = new HashSet<>();
+
+    /** A shell that has been stopped must not hold up the guard. */
+    private final Executor writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("switch").factory());
+
     private @Nullable Process shell;
 
     private DeadMansSwitch(String script, RunnerSettings settings, String... arguments) {
@@ -91,7 +114,8 @@ final class DeadMansSwitch {
 
     static DeadMansSwitch ofDriver(RunnerSettings settings) {
         String guard = Long.toString(ProcessHandle.current().pid());
-        var lastResort = new DeadMansSwitch(KILL_LISTED, settings, settings.program(), guard);
+        var lastResort = new DeadMansSwitch(
+                KILL_LISTED, settings, settings.program(), guard, Integer.toString(DriverCalls.FREEZES_AT_ONCE));
         Map<String, String> environment = lastResort.command.environment();
         String ownPath = environment.get("PATH");
         environment.putAll(settings.environment());
@@ -104,12 +128,37 @@ final class DeadMansSwitch {
     void arm() throws IOException {
         if (shell == null || !shell.isAlive()) {
             shell = command.start();
+            apps.forEach(app -> tell("+ " + app));
+        }
+    }
+
+    /** For a driver's switch, once it is armed. */
+    void add(String app) {
+        apps.add(app);
+        tell("+ " + app);
+    }
+
+    void remove(String app) {
+        apps.remove(app);
+        tell("- " + app);
+    }
+
+    private void tell(String line) {
+        if (shell != null) {
+            BufferedWriter input = shell.outputWriter();
+            writer.execute(() -> {
+                try {
+                    input.append(line).append('\n').flush();
+                } catch (IOException disarmed) {
+                    // The next shell is told of every app.
+                }
+            });
         }
     }
 
     void disarm() {
         if (shell != null) {
-            shell.destroyForcibly();
+            shell.toHandle().destroyForcibly();
             shell = null;
         }
     }

@@ -1,11 +1,7 @@
 package lamplighter.box.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +9,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import lamplighter.protocol.time.Scheduler;
 
-/** Makes one call to the {@code --app-driver} program. Its standard error goes straight to the log. */
+/** Makes one call to the {@code --app-driver} program. No call needs a disk, or waits for the box's log. */
 final class Driver {
-    private static final int MAX_OUTPUT_BYTES = 1 << 20;
-
     private final String program;
     private final int appNice;
-    private final Path scratch;
     private final Scheduler scheduler;
 
     /** How a call ended. */
@@ -29,14 +22,13 @@ final class Driver {
 
     record Failed(String why) implements Outcome {}
 
-    Driver(String program, int appNice, Path scratch, Scheduler scheduler) {
+    Driver(String program, int appNice, Scheduler scheduler) {
         this.program = program;
         this.appNice = appNice;
-        this.scratch = scratch;
         this.scheduler = scheduler;
     }
 
-    /** For a verb that prints nothing: it needs no disk, so a broken disk cannot prevent a freeze or a kill. */
+    /** For a verb that prints nothing. Like the others, it returns a way to kill the call. */
     Runnable tell(String verb, Map<String, String> environment, Duration timeout, Consumer<Outcome> ended) {
         return Program.run(
                 command(verb, environment).redirectOutput(Redirect.DISCARD),
@@ -45,42 +37,47 @@ final class Driver {
                 failure -> ended.accept(failure.isPresent() ? failed(verb, failure.get()) : new Done(List.of())));
     }
 
-    /** The answer goes through a file, because an app that the driver leaves behind would hold a pipe open. */
-    Runnable ask(String verb, Map<String, String> environment, Duration timeout, Consumer<Outcome> ended) {
-        Path answer;
-        try {
-            answer = Files.createTempFile(Files.createDirectories(scratch), verb, null);
+    Runnable list(Map<String, String> environment, Duration timeout, Consumer<Outcome> ended) {
+        return ask("list", command("list", environment), timeout, ended);
+    }
+
+    /** The app may inherit this call's standard error, so it has its own: a chatty app must not hold up a freeze. */
+    Runnable start(String app, Map<String, String> environment, Duration timeout, Consumer<Outcome> ended) {
+        try (Pipe log = AppOutput.open(app)) {
+            return ask("start", command("start", environment).redirectError(log.redirect()), timeout, ended);
         } catch (IOException e) {
-            scheduler.execute(() -> ended.accept(failed(verb, "has nowhere to write: " + e)));
-            return () -> {};
+            return notRun("start", e, ended);
         }
-        return Program.run(command(verb, environment).redirectOutput(answer.toFile()), timeout, scheduler, failure -> {
-            Outcome printed = readAndDelete(verb, answer);
-            ended.accept(failure.isPresent() ? failed(verb, failure.get()) : printed);
-        });
+    }
+
+    private Runnable ask(String verb, ProcessBuilder command, Duration timeout, Consumer<Outcome> ended) {
+        var answer = new DriverAnswer();
+        try (var output = new Pipe(answer::readFrom)) {
+            return Program.run(command.redirectOutput(output.redirect()), timeout, scheduler, failure -> {
+                var _ = answer.lines()
+                        .<Outcome>handle((lines, error) -> error != null
+                                ? failed(verb, "gave an answer that cannot be read: " + error.getMessage())
+                                : failure.isPresent() ? failed(verb, failure.get()) : new Done(lines))
+                        .thenAcceptAsync(ended, scheduler);
+            });
+        } catch (IOException e) {
+            return notRun(verb, e, ended);
+        }
+    }
+
+    private Runnable notRun(String verb, IOException cause, Consumer<Outcome> ended) {
+        scheduler.execute(() -> ended.accept(failed(verb, "could not be run: " + cause.getMessage())));
+        return () -> {};
     }
 
     private ProcessBuilder command(String verb, Map<String, String> environment) {
         // A driver may start the app as its own child. Its other calls keep the guard's priority.
         var line = new ArrayList<>(verb.equals("start") ? Priority.lowerProcess(appNice) : List.of());
         line.addAll(List.of(program, verb));
-        var builder = new ProcessBuilder(line).redirectError(Redirect.INHERIT);
+        var builder = new ProcessBuilder(line).redirectError(Program.log());
         builder.environment().clear();
         builder.environment().putAll(environment);
         return builder;
-    }
-
-    private static Outcome readAndDelete(String verb, Path answer) {
-        try (var input = Files.newInputStream(answer)) {
-            Files.delete(answer);
-            return new Done(new String(input.readNBytes(MAX_OUTPUT_BYTES), UTF_8)
-                    .lines()
-                    .map(String::strip)
-                    .filter(line -> !line.isEmpty())
-                    .toList());
-        } catch (IOException e) {
-            return failed(verb, "gave an answer that cannot be read: " + e);
-        }
     }
 
     private static Failed failed(String verb, String how) {

@@ -5,27 +5,42 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.box.process.Driver.Done;
 import lamplighter.box.process.Driver.Failed;
 import lamplighter.box.process.Driver.Outcome;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One run of one app under {@code --app-driver}, with at most one call in flight.
+ * One run of one app under {@code --app-driver}, with at most one call in flight. It says which call is {@link #due},
+ * and {@link DriverCalls} gives it its turn.
  *
  * <p>Whatever goes wrong ends in {@code kill}, which is repeated until {@code list} no longer names the app. Only that
- * listing confirms a stop. A freeze cannot wait for a {@code start} or a {@code stop}, so it becomes a kill.
+ * listing confirms a stop. A kill may take longer than the lease has left, so a freeze comes before each. A freeze
+ * cannot wait for a {@code start} or a {@code stop}, and either could undo it, so it ends them and the app.
  */
 final class DriverRun {
     /** All lines about the driver are logged under one name. */
     private static final System.Logger LOG = System.getLogger(DriverRunner.class.getName());
 
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration FREEZE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(3);
+
+    /** A daemon may go on with a start whose call was killed, so the app must stay unlisted for this long. */
+    private static final Duration LATE_START = Duration.ofSeconds(2);
+
+    private static final Duration LATE_START_POLL = Duration.ofMillis(100);
+
+    enum Verb {
+        START,
+        FREEZE,
+        THAW,
+        KILL,
+        STOP
+    }
 
     private enum Wish {
         RUN,
@@ -33,46 +48,44 @@ final class DriverRun {
         KILL
     }
 
-    private enum Call {
-        NONE,
-        /** A start or a stop: the app runs meanwhile. */
-        SLOW,
-        FREEZE_OR_THAW,
-        /** The kills and listings from which there is no way back. */
-        ENDING
-    }
-
-    private final String app;
-    private final Map<String, String> environment;
-    private final RunnerSettings settings;
-    private final Driver driver;
-    private final DriverListings listings;
-    private final Scheduler scheduler;
-    private final BooleanSupplier boxIsFrozen;
-    private final Consumer<Ending> gone;
-    private Wish wish = Wish.RUN;
-    private Call call = Call.NONE;
-    private Runnable abortCall = () -> {};
-    private boolean isFrozen;
-    private Ending ending = Ending.other("stopped");
-
-    DriverRun(
-            String app,
-            Map<String, String> environment,
+    /** What the runs of a box share. */
+    record Shared(
             RunnerSettings settings,
             Driver driver,
             DriverListings listings,
-            Scheduler scheduler,
-            BooleanSupplier boxIsFrozen,
-            Consumer<Ending> gone) {
+            DriverCalls calls,
+            FreezeTiming timing,
+            Scheduler scheduler) {}
+
+    private final String app;
+    private final Map<String, String> environment;
+    private final Shared box;
+    private final Consumer<Ending> gone;
+    private Wish wish = Wish.RUN;
+    private @Nullable Verb inFlight;
+    private Runnable abortCall = () -> {};
+
+    /** Whether {@code freeze} has been called since the app last may have run, with success or not. */
+    private boolean frozen;
+
+    private boolean freezeFailed;
+    private boolean confirming;
+    private boolean confirmed;
+    private @Nullable Consumer<Boolean> rehearsal;
+
+    /** While the lease runs, a freeze or a thaw that is slow is no reason to kill the app. */
+    private boolean inRehearsal;
+
+    private LocalTick mayAppearUntil = LocalTick.LONG_AGO;
+    private Duration retry = FIRST_RETRY;
+    private Ending ending = Ending.other("stopped");
+
+    DriverRun(String app, Map<String, String> environment, Shared box, Consumer<Ending> gone) {
         this.app = app;
         this.environment = environment;
-        this.settings = settings;
-        this.driver = driver;
-        this.listings = listings;
-        this.scheduler = scheduler;
-        this.boxIsFrozen = boxIsFrozen;
+        this.box = box;
         this.gone = gone;
+        box.calls().add(this);
     }
 
     String app() {
@@ -84,21 +97,43 @@ final class DriverRun {
         return wish == Wish.RUN;
     }
 
+    /** Whether it only runs. */
+    boolean isSteady() {
+        return isWanted() && inFlight == null && !frozen && due() == null;
+    }
+
+    /** Whether only a kill can stop it from running. */
+    boolean freezeFailed() {
+        return freezeFailed;
+    }
+
     void start(Consumer<String> started) {
-        call = Call.SLOW;
-        abortCall = driver.ask("start", environment, settings.startTimeout(), orKill(lines -> {
-            if (lines.isEmpty()) {
-                kill("the driver's start printed no address");
-            } else {
-                started.accept(lines.getLast());
+        inFlight = Verb.START;
+        LocalTick deadline = box.scheduler().now().plus(box.settings().startTimeout());
+        abortCall = box.driver().start(app, environment, box.settings().startTimeout(), then(outcome -> {
+            switch (outcome) {
+                case Done(List<String> lines) when lines.isEmpty() -> kill("the driver's start printed no address");
+                case Done(List<String> lines) -> started.accept(lines.getLast());
+                case Failed(String cause) -> {
+                    LocalTick now = box.scheduler().now();
+                    if (wish == Wish.KILL || !now.isBefore(deadline)) {
+                        mayAppearUntil = now.plus(LATE_START);
+                    }
+                    kill(cause);
+                }
             }
         }));
     }
 
     void stop() {
+        stop(ending);
+    }
+
+    void stop(Ending cause) {
         if (wish == Wish.RUN) {
             wish = Wish.STOP;
-            proceed();
+            ending = cause;
+            box.calls().proceed();
         }
     }
 
@@ -106,60 +141,134 @@ final class DriverRun {
         kill(Ending.other(cause));
     }
 
-    private void kill(Ending cause) {
+    void kill(Ending cause) {
         if (wish != Wish.KILL) {
             wish = Wish.KILL;
             ending = cause;
             abortCall.run();
-            proceed();
+            box.calls().proceed();
         }
     }
 
-    /** Makes the next call, if one is due. */
-    void proceed() {
-        boolean frozen = boxIsFrozen.getAsBoolean();
-        if (frozen && call == Call.SLOW) {
+    void boxFroze() {
+        if (inFlight == Verb.START || inFlight == Verb.STOP) {
             kill(Ending.interrupted("killed, as the lease lapsed while it was starting or stopping"));
-        } else if (call == Call.NONE && wish == Wish.KILL) {
-            killAndConfirm(FIRST_RETRY);
-        } else if (call == Call.NONE && isFrozen != frozen) {
-            isFrozen = frozen;
-            call = Call.FREEZE_OR_THAW;
-            abortCall = driver.tell(frozen ? "freeze" : "thaw", environment, FREEZE_TIMEOUT, orKill(_ -> {}));
-        } else if (call == Call.NONE && wish == Wish.STOP && !frozen) {
-            call = Call.SLOW;
-            abortCall = driver.tell("stop", environment, settings.stopTimeout(), orKill(_ -> confirm(FIRST_RETRY)));
         }
     }
 
-    private Consumer<Outcome> orKill(Consumer<List<String>> succeeded) {
-        return outcome -> {
-            call = Call.NONE;
-            abortCall = () -> {};
-            switch (outcome) {
-                case Done(List<String> lines) -> succeeded.accept(lines);
-                case Failed(String cause) -> kill(cause);
+    /** Freezes a steady run until {@link #endRehearsal}. The callback learns whether that worked. */
+    void rehearse(Consumer<Boolean> froze) {
+        rehearsal = froze;
+        inRehearsal = true;
+        box.calls().proceed();
+    }
+
+    void endRehearsal() {
+        rehearsal = null;
+        box.calls().proceed();
+    }
+
+    @Nullable
+    Verb inFlight() {
+        return inFlight;
+    }
+
+    @Nullable
+    Verb due() {
+        if (inFlight != null || confirmed) {
+            return null;
+        }
+        if (box.calls().isFrozen() || rehearsal != null || wish == Wish.KILL) {
+            return !frozen ? Verb.FREEZE : wish == Wish.KILL && !confirming ? Verb.KILL : null;
+        }
+        return confirming ? null : frozen ? Verb.THAW : wish == Wish.STOP ? Verb.STOP : null;
+    }
+
+    void call(Verb verb) {
+        inFlight = verb;
+        Duration quickly = inRehearsal && !box.calls().isFrozen()
+                ? KILL_TIMEOUT
+                : box.timing().callTimeout();
+        switch (verb) {
+            case START -> throw new IllegalArgumentException("a start is never due");
+            case FREEZE -> box.driver().tell("freeze", environment, quickly, then(this::froze));
+            case THAW -> {
+                frozen = false;
+                inRehearsal = false;
+                box.driver().tell("thaw", environment, quickly, then(this::killIfFailed));
             }
-            proceed();
+            case KILL -> box.driver().tell("kill", environment, KILL_TIMEOUT, then(_ -> confirm()));
+            case STOP ->
+                abortCall = box.driver()
+                        .tell("stop", environment, box.settings().stopTimeout(), then(outcome -> {
+                            killIfFailed(outcome);
+                            if (outcome instanceof Done) {
+                                confirm();
+                            }
+                        }));
+        }
+    }
+
+    private Consumer<Outcome> then(Consumer<Outcome> next) {
+        return outcome -> {
+            inFlight = null;
+            abortCall = () -> {};
+            next.accept(outcome);
+            leaveIfConfirmed();
+            box.calls().proceed();
         };
     }
 
-    private void killAndConfirm(Duration retry) {
-        call = Call.ENDING;
-        driver.tell("kill", environment, KILL_TIMEOUT, _ -> confirm(retry));
+    private void froze(Outcome outcome) {
+        frozen = true;
+        freezeFailed = outcome instanceof Failed;
+        if (!confirming) { // An app that has stopped cannot be frozen.
+            killIfFailed(outcome);
+        }
+        Consumer<Boolean> waiting = rehearsal;
+        if (waiting != null) {
+            rehearsal = _ -> {};
+            waiting.accept(!freezeFailed);
+        }
     }
 
-    private void confirm(Duration retry) {
-        call = Call.ENDING;
-        listings.ask(outcome -> {
-            if (outcome instanceof Done(List<String> apps) && !apps.contains(app)) {
-                gone.accept(ending);
-                return;
+    private void killIfFailed(Outcome outcome) {
+        if (outcome instanceof Failed(String cause)) {
+            kill(cause);
+        }
+    }
+
+    private void confirm() {
+        confirming = true;
+        boolean tooSoon = box.scheduler().now().isBefore(mayAppearUntil);
+        box.listings().share(outcome -> {
+            if (!(outcome instanceof Done(List<String> apps)) || apps.contains(app)) {
+                killAgain(outcome instanceof Failed(String cause) ? cause : "the driver still lists it");
+            } else if (tooSoon) {
+                box.scheduler().after(LATE_START_POLL, this::confirm);
+            } else {
+                confirmed = true;
+                leaveIfConfirmed();
             }
-            String obstacle = outcome instanceof Failed(String cause) ? cause : "the driver still lists it";
-            LOG.log(WARNING, "the stop of app " + app + " is not confirmed: " + obstacle);
-            Duration longer = retry.compareTo(LONGEST_RETRY) < 0 ? retry.multipliedBy(2) : retry;
-            scheduler.after(retry, () -> killAndConfirm(longer));
         });
+    }
+
+    private void killAgain(String obstacle) {
+        LOG.log(WARNING, "the stop of app " + app + " is not confirmed: " + obstacle);
+        box.scheduler().after(retry, () -> {
+            wish = Wish.KILL;
+            frozen = false;
+            confirming = false;
+            box.calls().proceed();
+        });
+        retry = retry.compareTo(LONGEST_RETRY) < 0 ? retry.multipliedBy(2) : retry;
+    }
+
+    /** A freeze that is still in flight could hit the app's next run. */
+    private void leaveIfConfirmed() {
+        if (confirmed && inFlight == null) {
+            box.calls().remove(this);
+            gone.accept(ending);
+        }
     }
 }

@@ -5,12 +5,14 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import lamplighter.box.process.Driver.Done;
 import lamplighter.box.process.Driver.Failed;
 import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@code --app-driver}: keeps a {@link DriverRun} for each app, and gives one to each leftover that it must kill.
@@ -18,23 +20,29 @@ import lamplighter.protocol.time.Scheduler;
 final class DriverRunner implements Runner {
     private static final System.Logger LOG = System.getLogger(DriverRunner.class.getName());
     private static final Duration HUNT_RETRY = Duration.ofSeconds(3);
+    private static final Duration PATROL_GAP = Duration.ofSeconds(2);
 
     private final RunnerSettings settings;
-    private final Driver driver;
+    private final DriverRun.Shared shared;
+    private final DriverCalls calls;
+    private final FreezeTiming timing;
     private final DriverListings listings;
     private final Scheduler scheduler;
     private final Listener listener;
-    private final Map<Integer, DriverRun> states = new HashMap<>();
+    private final Map<Integer, DriverRun> states = new LinkedHashMap<>();
     private final DeadMansSwitch lastResort;
     private int leftoverHunts;
-    private boolean frozen;
+    private boolean patrolling;
 
-    DriverRunner(RunnerSettings settings, Driver driver, Scheduler scheduler, Listener listener) {
+    DriverRunner(RunnerSettings settings, Scheduler scheduler, Listener listener) {
         this.settings = settings;
-        this.driver = driver;
         this.scheduler = scheduler;
         this.listener = listener;
-        listings = new DriverListings(driver, settings);
+        var driver = new Driver(settings.program(), settings.appNice(), scheduler);
+        listings = new DriverListings(driver, settings, scheduler);
+        calls = new DriverCalls(scheduler);
+        timing = new FreezeTiming(scheduler);
+        shared = new DriverRun.Shared(settings, driver, listings, calls, timing, scheduler);
         lastResort = DeadMansSwitch.ofDriver(settings);
     }
 
@@ -46,7 +54,32 @@ final class DriverRunner implements Runner {
             listener.gone(run.id(), Ending.other("could not be started: " + e.getMessage()));
             return;
         }
+        lastResort.add(run.app());
         track(run).start(address -> listener.started(run.id(), address));
+        if (!patrolling) {
+            patrolling = true;
+            scheduler.after(PATROL_GAP, this::patrol);
+        }
+    }
+
+    /** Finds out that the driver is broken or slow while the lease still runs, and not when it must freeze. */
+    private void patrol() {
+        patrolling = !states.isEmpty() || listings.trouble() != null;
+        if (patrolling) {
+            scheduler.after(PATROL_GAP, this::patrol);
+            listings.check();
+            timing.rehearseIfDue(states.values());
+            states.values().stream().skip(timing.mostToKeep()).forEach(this::giveUp);
+        }
+    }
+
+    private void giveUp(DriverRun surplus) {
+        var ending = Ending.interrupted("stopped, as the driver could not freeze so many apps in time");
+        if (calls.isFrozen()) {
+            surplus.kill(ending); // With so many, the box may never thaw.
+        } else {
+            surplus.stop(ending);
+        }
     }
 
     @Override
@@ -57,6 +90,7 @@ final class DriverRunner implements Runner {
     private DriverRun track(Run run) {
         DriverRun state = state(run.app(), run.environment(), ending -> {
             states.remove(run.id());
+            lastResort.remove(run.app());
             disarmIfIdle();
             listener.gone(run.id(), ending);
         });
@@ -65,7 +99,7 @@ final class DriverRunner implements Runner {
     }
 
     private DriverRun state(String app, Map<String, String> environment, Consumer<Ending> gone) {
-        return new DriverRun(app, environment, settings, driver, listings, scheduler, () -> frozen, gone);
+        return new DriverRun(app, environment, shared, gone);
     }
 
     private void disarmIfIdle() {
@@ -104,10 +138,7 @@ final class DriverRunner implements Runner {
 
     @Override
     public void setFrozen(boolean frozen) {
-        this.frozen = frozen;
-        // Only now: the calls that start apps share the guard's session, and must not outrank the agent.
-        Priority.raiseSession(frozen);
-        states.values().forEach(DriverRun::proceed);
+        calls.setFrozen(frozen);
     }
 
     @Override
@@ -161,7 +192,17 @@ final class DriverRunner implements Runner {
     }
 
     @Override
-    public Duration freezeTime() {
-        return RunnerSettings.Kind.DRIVER.freezeTime();
+    public Duration freezeTime(int runs) {
+        return timing.toFreeze(runs);
+    }
+
+    @Override
+    public int mostRuns() {
+        return timing.mostToStart();
+    }
+
+    @Override
+    public @Nullable String trouble() {
+        return listings.trouble();
     }
 }

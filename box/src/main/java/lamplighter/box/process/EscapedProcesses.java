@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.stream.Stream;
 import lamplighter.box.process.Linux.Signal;
 
 /**
@@ -27,7 +26,7 @@ final class EscapedProcesses {
     private static final int SELF = (int) ProcessHandle.current().pid();
 
     /** The kernel gives orphans to the main thread, on which the JVM starts no process of its own. */
-    private static final Path ORPHANS = Path.of("/proc/self/task/" + SELF + "/children");
+    private static final Path MAIN_THREAD = Path.of("/proc/self/task/" + SELF);
 
     private final Linux linux = new Linux();
     private final Enclosure enclosure;
@@ -51,7 +50,7 @@ final class EscapedProcesses {
 
     /** Call it before the first app starts, in a process whose only children are a runner's. */
     static void adoptOrphans() {
-        if (!Files.exists(ORPHANS) || !Linux.becomeSubreaper()) {
+        if (!Files.exists(MAIN_THREAD.resolve("children")) || !Linux.becomeSubreaper()) {
             LOG.log(WARNING, "this kernel cannot show the guard its apps' orphans, so one could get away unnoticed");
         }
     }
@@ -129,13 +128,6 @@ final class EscapedProcesses {
     }
 
     private static List<Integer> orphans() {
-        try {
-            return Stream.of(Files.readString(ORPHANS).split(" "))
-                    .filter(id -> !id.isBlank())
-                    .map(Integer::valueOf)
-                    .toList();
-        } catch (IOException unsupported) {
-            return List.of();
-        }
+        return ProcessStat.children(MAIN_THREAD);
     }
 }

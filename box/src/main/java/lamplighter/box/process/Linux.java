@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -24,12 +25,14 @@ final class Linux {
     private static final int PRIO_PROCESS = 0;
     private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int WNOHANG = 1;
+    private static final int O_CLOEXEC = 0x80000;
 
     private static final MethodHandle PRLIMIT =
             link("prlimit", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
     private static final MethodHandle POLL =
             link("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
+    private static final MethodHandle PIPE2 = link("pipe2", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle GETENV = link("getenv", FunctionDescriptor.of(ADDRESS, ADDRESS));
     private static final MethodHandle GETSID = link("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle GETPRIORITY =
@@ -137,6 +140,27 @@ final class Linux {
         }
     }
 
+    /** The end for reading, and the end for writing. */
+    static int[] pipe() throws IOException {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment ends = arena.allocate(JAVA_INT, 2);
+            if ((int) PIPE2.invokeExact(ends, O_CLOEXEC) == 0) {
+                return ends.toArray(JAVA_INT);
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+        throw new IOException("too many files are open to make a pipe");
+    }
+
+    static void close(int descriptor) {
+        try {
+            CLOSE.invokeExact(descriptor);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     /** Whether the file has that extended attribute. The JDK reads only those named {@code user.*}. */
     static boolean hasAttribute(Path file, String name) {
         try (var arena = Arena.ofConfined()) {
@@ -188,11 +212,7 @@ final class Linux {
 
         @Override
         public void close() {
-            try {
-                CLOSE.invokeExact(descriptor);
-            } catch (Throwable e) {
-                throw new IllegalStateException(e);
-            }
+            Linux.close(descriptor);
         }
     }
 

@@ -98,7 +98,8 @@ final class MarkedProcesses implements Enclosure {
      * Sends each process the signal chosen for its run, once.
      *
      * <p>A listing of /proc is not a snapshot: a process may fork and exit between being listed and being looked at. So
-     * the listing is repeated until all that is new in it is known to be somebody else's.
+     * the listing is repeated until all that is new in it is known to be somebody else's. SIGTERM goes only to
+     * the first listing, which was made before any was sent: a later one has the processes that an app starts to save its state.
      */
     @Override
     public SweepResult sweep(IntFunction<Signal> signalForRun) {
@@ -114,9 +115,10 @@ final class MarkedProcesses implements Enclosure {
             }
             boolean mayHaveForked = false;
             Map<Integer, Integer> runsToKill = new HashMap<>();
+            IntFunction<Signal> signals = pass == 0 ? signalForRun : run -> withoutTerm(signalForRun.apply(run));
             for (int pid : listed) {
                 try {
-                    mayHaveForked |= seen.add(pid) && inspect(pid, signalForRun, alive, runsToKill);
+                    mayHaveForked |= seen.add(pid) && inspect(pid, signals, alive, runsToKill);
                 } catch (IOException e) {
                     readable = false;
                 }
@@ -127,6 +129,10 @@ final class MarkedProcesses implements Enclosure {
             }
         }
         return new SweepResult(alive, false);
+    }
+
+    private static Signal withoutTerm(Signal signal) {
+        return signal == Signal.TERM ? Signal.NONE : signal;
     }
 
     /** Returns false only for a process that is certainly not an app's. */

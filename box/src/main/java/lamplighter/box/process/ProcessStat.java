@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What {@code /proc/PID/stat} says of a process.
@@ -34,6 +36,31 @@ record ProcessStat(int pid, String name, int parent, long startTicks) {
         String name = text.substring(text.indexOf('(') + 1, nameEnds).replaceAll("[^ -~]", "?");
         String[] fields = text.substring(nameEnds + 2).split(" ", -1);
         return Optional.of(new ProcessStat(pid, name, Integer.parseInt(fields[1]), Long.parseLong(fields[19])));
+    }
+
+    /** The children that one thread started or was given. Empty if it is gone, or the kernel does not show them. */
+    static List<Integer> children(Path thread) {
+        try {
+            return Stream.of(Files.readString(thread.resolve("children")).split(" "))
+                    .filter(id -> !id.isBlank())
+                    .map(Integer::valueOf)
+                    .toList();
+        } catch (IOException e) {
+            return List.of();
+        }
+    }
+
+    /** The JDK reads every process of the machine for this, which a freeze that ends many calls cannot wait for. */
+    static List<ProcessHandle> descendants(ProcessHandle process) {
+        if (!Files.exists(Path.of("/proc/thread-self/children"))) {
+            return process.descendants().toList();
+        }
+        File[] threads = new File("/proc/" + process.pid() + "/task").listFiles();
+        return Stream.of(Objects.requireNonNullElse(threads, new File[0]))
+                .flatMap(thread -> children(thread.toPath()).stream())
+                .flatMap(pid -> ProcessHandle.of(pid).stream())
+                .flatMap(child -> Stream.concat(Stream.of(child), descendants(child).stream()))
+                .toList();
     }
 
     /** Every process, highest id first: apps are mostly younger than the rest of the machine. */

@@ -1,6 +1,12 @@
 package lamplighter.box.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +15,36 @@ import lamplighter.protocol.time.Scheduler;
 
 /** Runs one of the operator's short-lived programs, such as a driver or a health check, within a time limit. */
 public final class Program {
+    private static final Redirect LOG = openLog();
+
     private Program() {}
+
+    /**
+     * For a program's standard error. It leads to this process's own, which drops what is not read in time. A program
+     * that wrote there itself would hang when the log's reader stalls, and die of SIGPIPE when it has gone.
+     */
+    public static Redirect log() {
+        return LOG;
+    }
+
+    private static Redirect openLog() {
+        try {
+            return new Pipe(Program::copyToLog).redirect();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void copyToLog(InputStream output) {
+        var line = new ByteArrayOutputStream();
+        try (output) {
+            while (AppOutput.readLine(output, line)) {
+                System.err.println(line.toString(UTF_8));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     /**
      * Starts the program. Later, on the scheduler, the callback gets how it failed, or nothing if it exited with 0.
@@ -41,7 +76,7 @@ public final class Program {
 
     static void killTree(ProcessHandle process) {
         if (process.isAlive()) {
-            List<ProcessHandle> children = process.descendants().toList();
+            List<ProcessHandle> children = ProcessStat.descendants(process);
             process.destroyForcibly();
             children.forEach(ProcessHandle::destroyForcibly);
         }

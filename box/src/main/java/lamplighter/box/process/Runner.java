@@ -2,6 +2,7 @@ package lamplighter.box.process;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A way to run apps. Every run that is started or adopted is reported gone exactly once, and only when nothing of it
@@ -28,8 +29,18 @@ public interface Runner {
     /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */
     void killLeftovers(Runnable done);
 
-    /** How long before the box stops serving a freeze must begin, as things stand. The lease itself runs a little longer still. */
-    Duration freezeTime();
+    /** How long before the box stops serving a freeze of so many runs must begin, as things stand. The lease itself runs a little longer still. */
+    Duration freezeTime(int runs);
+
+    /** How many runs it can freeze within the longest lease. */
+    default int mostRuns() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** Why it may be unable to stop its runs, or null. */
+    default @Nullable String trouble() {
+        return null;
+    }
 
     /** Hears what becomes of runs. */
     interface Listener {

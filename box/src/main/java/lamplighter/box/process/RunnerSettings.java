@@ -3,7 +3,6 @@ package lamplighter.box.process;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ public record RunnerSettings(
         @Nullable String cgroup,
         int appNice,
         Map<String, String> environment,
-        String scratchDirectory,
         long startTimeoutMillis,
         long stopTimeoutMillis) {
     private static final System.Logger LOG = System.getLogger(RunnerSettings.class.getName());
@@ -38,7 +36,7 @@ public record RunnerSettings(
         COMMAND,
         DRIVER;
 
-        /** As {@link Runner#freezeTime}. */
+        /** As {@link Runner#freezeTime}, for a few runs. */
         public Duration freezeTime() {
             return Duration.ofMillis(this == DRIVER ? 750 : 100);
         }
@@ -76,9 +74,7 @@ public record RunnerSettings(
     public Runner newRunner(Scheduler scheduler, Runner.Listener listener) {
         return switch (kind) {
             case COMMAND -> new CommandRunner(this, scheduler, listener);
-            case DRIVER ->
-                new DriverRunner(
-                        this, new Driver(program, appNice, Path.of(scratchDirectory), scheduler), scheduler, listener);
+            case DRIVER -> new DriverRunner(this, scheduler, listener);
         };
     }
 

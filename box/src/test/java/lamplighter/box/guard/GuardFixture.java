@@ -26,12 +26,19 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
     final Map<Integer, String> started = new ConcurrentHashMap<>();
     final Map<Integer, String> gone = new ConcurrentHashMap<>();
 
+    volatile ToAgent.Outlook outlook = new ToAgent.Outlook(0, 0, 0, null);
+
     private final EventLoopGroup group = EventLoops.create("bench", 1);
     private final TrafficThread thread = new TrafficThread(group.next());
     private final Path folder;
     private final GuardedApps apps;
 
     GuardFixture(Path folder, String box, RunnerSettings.Kind kind, String script) throws IOException {
+        this(folder, box, kind, script, Duration.ofMillis(500));
+    }
+
+    GuardFixture(Path folder, String box, RunnerSettings.Kind kind, String script, Duration stopTimeout)
+            throws IOException {
         this.folder = folder;
         Path program = Files.createTempFile(folder, "program", "");
         Files.writeString(program, "#!/bin/sh\ncd \"$FOLDER\"\n" + script);
@@ -44,10 +51,9 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
                 null,
                 Priority.belowAgent(),
                 environment(""),
-                folder.toString(),
                 20_000,
-                500);
-        apps = new GuardedApps(thread, listener -> settings.newRunner(thread, listener), this);
+                stopTimeout.toMillis());
+        apps = new GuardedApps(thread, listener -> settings.newRunner(thread, listener), this, next -> outlook = next);
     }
 
     private Map<String, String> environment(String app) {

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.process.Ending;
@@ -22,7 +24,7 @@ class GuardedAppsTest {
         var group = EventLoops.create("guard", 1);
         var thread = new TrafficThread(group.next());
         var runner = new SlowRunner();
-        var apps = new GuardedApps(thread, _ -> runner, runner);
+        var apps = new GuardedApps(thread, _ -> runner, runner, _ -> {});
         try {
             Runnable wake = () -> {
                 apps.leaseEnds(thread.now().plus(Duration.ofHours(1)));
@@ -39,9 +41,37 @@ class GuardedAppsTest {
         }
     }
 
+    @Test
+    void startWaitsForALeaseThatIsLongEnoughToFreezeItToo() throws Exception {
+        var group = EventLoops.create("guard", 1);
+        var thread = new TrafficThread(group.next());
+        var runner = new SlowRunner();
+        runner.perRun = Duration.ofHours(1);
+        var wanted = new AtomicLong();
+        var apps = new GuardedApps(thread, _ -> runner, runner, outlook -> wanted.set(outlook.wantedMillis()));
+        try {
+            Runnable wakeTwo = () -> {
+                apps.leaseEnds(thread.now().plus(Duration.ofMinutes(90)));
+                apps.start(new Run(1, "shop", 1, List.of(), Map.of()));
+                apps.start(new Run(2, "blog", 2, List.of(), Map.of()));
+            };
+            CompletableFuture.runAsync(wakeTwo, thread).join();
+            assertThat(runner.started).containsExactly(1);
+            assertThat(runner.frozen).isFalse();
+
+            CompletableFuture.runAsync(() -> apps.leaseEnds(thread.now().plus(Duration.ofMillis(wanted.get()))), thread)
+                    .join();
+            assertThat(runner.started).containsExactly(1, 2);
+        } finally {
+            var _ = group.shutdownGracefully(0, 1, SECONDS);
+        }
+    }
+
     private static final class SlowRunner implements Runner, Runner.Listener {
         volatile Duration freezeTime = Duration.ZERO;
+        volatile Duration perRun = Duration.ZERO;
         volatile boolean frozen;
+        final List<Integer> started = new CopyOnWriteArrayList<>();
 
         @Override
         public void setFrozen(boolean frozen) {
@@ -49,12 +79,14 @@ class GuardedAppsTest {
         }
 
         @Override
-        public Duration freezeTime() {
-            return freezeTime;
+        public Duration freezeTime(int runs) {
+            return freezeTime.plus(perRun.multipliedBy(runs));
         }
 
         @Override
-        public void start(Run run) {}
+        public void start(Run run) {
+            started.add(run.id());
+        }
 
         @Override
         public void adopt(Run run) {}

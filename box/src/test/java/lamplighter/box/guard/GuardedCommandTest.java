@@ -2,6 +2,7 @@ package lamplighter.box.guard;
 
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static lamplighter.box.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,49 @@ class GuardedCommandTest {
             assertThat(states(stubborn)).isEmpty();
             assertThat(fixture.gone.get(1)).contains("did not exit when asked");
             assertThat(states(blog)).hasSize(2);
+        }
+    }
+
+    @Test
+    void whatAnAppStartsOnSigtermGetsNoSigterm() throws Exception {
+        // Its idle children keep the sweep busy, so that the next listing finds the one that saves.
+        String script = """
+                save() { sh -c 'sleep 0.05'; echo $? >"$LAMPLIGHTER_APP.saved"; exit; }
+                trap save TERM
+                for _ in $(seq 100); do sleep 600 & done
+                echo $$ >"$LAMPLIGHTER_APP"
+                wait
+                """;
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script, ofSeconds(20))) {
+            fixture.lease(ofHours(1));
+            for (int run = 1; run <= 3; run++) {
+                fixture.start(run, "app" + run);
+                String app = "app" + run;
+                eventually("it runs", () -> pids(app).size() == 1);
+            }
+            fixture.tell(guard -> List.of(1, 2, 3).forEach(guard::stop));
+            eventually("they are gone", () -> fixture.gone.size() == 3);
+
+            assertThat(List.of(pids("app1.saved"), pids("app2.saved"), pids("app3.saved")))
+                    .containsOnly(List.of("0"));
+        }
+    }
+
+    @Test
+    void timeToStopDoesNotRunWhileTheAppIsFrozen() throws Exception {
+        String script = "trap 'echo >saved; exit' TERM; echo $$ >shop; sleep 600 & wait";
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script, ofSeconds(3))) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
+            eventually("it runs", () -> pids("shop").size() == 1);
+            fixture.tell(guard -> guard.setLapsed(true));
+            fixture.tell(guard -> guard.stop(1));
+            Thread.sleep(ofSeconds(4));
+
+            fixture.tell(guard -> guard.setLapsed(false));
+            eventually("it is gone", () -> fixture.gone.containsKey(1));
+
+            assertThat(folder.resolve("saved")).exists();
         }
     }
 

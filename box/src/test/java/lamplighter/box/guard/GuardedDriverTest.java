@@ -17,9 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class GuardedDriverTest {
-    /** An app is a file under running/. A verb fails, lies or hangs while a file such as fail-VERB exists. */
+    /** An app is a file under running/. A verb fails, lies or hangs while a file such as fail-VERB exists, and first runs before-VERB. */
     private static final String DRIVER = """
             [ "$1" = list ] || echo "$1 $LAMPLIGHTER_APP" >>calls
+            [ -e "before-$1" ] && . "./before-$1"
             [ -e "fail-$1" ] && exit 1
             [ -e "lie-$1" ] && exit 0
             [ -e "hang-$1" ] && exec sleep 600
@@ -97,7 +98,7 @@ class GuardedDriverTest {
         eventually("it is gone", () -> fixture.gone.containsKey(1));
 
         assertThat(fixture.gone.get(1)).contains("lease lapsed");
-        assertThat(calls()).containsExactly("start shop", "kill shop");
+        assertThat(calls()).containsExactly("start shop", "freeze shop", "kill shop");
     }
 
     @Test
@@ -107,7 +108,119 @@ class GuardedDriverTest {
         fixture.tell(GuardedApps::killLeftovers);
         wakeShop();
 
-        assertThat(calls()).containsExactly("kill shop", "start shop");
+        assertThat(calls()).containsExactly("freeze shop", "kill shop", "start shop");
+    }
+
+    @Test
+    void appIsFrozenBeforeAKillThatTakesItsTime() throws Exception {
+        wakeShop();
+        before("kill", "until [ -e go ]; do sleep 0.05; done");
+
+        fixture.tell(guard -> guard.kill(1));
+        eventually("the kill has begun", () -> calls().contains("kill shop"));
+        Files.createFile(folder.resolve("go"));
+
+        assertThat(calls()).containsExactly("start shop", "freeze shop", "kill shop");
+    }
+
+    @Test
+    void lapseFreezesAnAppWhoseStopIsNotYetConfirmed() throws Exception {
+        wakeShop();
+        Files.createFile(folder.resolve("lie-stop"));
+        before("list", "touch listing; until [ -e go ]; do sleep 0.05; done");
+        fixture.tell(guard -> guard.stop(1));
+        eventually(
+                "it is asked and listed",
+                () -> calls().contains("stop shop") && Files.exists(folder.resolve("listing")));
+
+        fixture.tell(guard -> guard.setLapsed(true));
+
+        eventually("it is frozen", () -> calls().contains("freeze shop"));
+        Files.createFile(folder.resolve("go"));
+    }
+
+    @Test
+    void startThatADaemonFinishesAfterItsCallWasKilledIsEndedToo() throws Exception {
+        Files.createFile(folder.resolve("hang-start"));
+        before("list", "grep -q kill calls && [ ! -e late ] && touch late running/shop && exit");
+        fixture.start(1, "shop");
+        eventually("the start has begun", () -> calls().contains("start shop"));
+
+        fixture.tell(guard -> guard.kill(1));
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
+
+        assertThat(folder.resolve("running/shop")).doesNotExist();
+    }
+
+    @Test
+    void listingThatIsTooLongToReadConfirmsNothing() throws Exception {
+        wakeShop();
+        Files.createFile(folder.resolve("lie-stop"));
+        Path lie = Files.createFile(folder.resolve("lie-kill"));
+        Path flood = before("list", "yes other | head -n 200000");
+
+        fixture.tell(guard -> guard.stop(1));
+        eventually("the kill is repeated", () -> Collections.frequency(calls(), "kill shop") >= 2);
+        assertThat(fixture.gone).isEmpty();
+
+        Files.delete(lie);
+        Files.delete(flood);
+    }
+
+    @Test
+    void driverThatCannotListIsNoticedWhileTheLeaseRuns() throws Exception {
+        wakeShop();
+
+        Path broken = Files.createFile(folder.resolve("fail-list"));
+        eventually(
+                "the guard complains",
+                () -> "the driver's list exited with status 1".equals(fixture.outlook.trouble()));
+
+        Files.delete(broken);
+        eventually("it is content", () -> fixture.outlook.trouble() == null);
+    }
+
+    @Test
+    void manyAppsAreFrozenSixteenAtATimeAndSoonEnough() throws Exception {
+        Files.createDirectory(folder.resolve("busy"));
+        before("freeze", "touch busy/$$; ls busy | wc -l >>widths; sleep 0.6; rm busy/$$");
+        wake(48);
+        eventually("the time covers three rounds twice", () -> fixture.outlook.freezeMillis() >= 3 * 2 * 600 - 250);
+        assertThat(fixture.outlook.wantedMillis()).isGreaterThan(fixture.outlook.freezeMillis());
+
+        fixture.tell(guard -> guard.setLapsed(true));
+        eventually(
+                "all are frozen",
+                () -> calls().stream()
+                                .filter(call -> call.startsWith("freeze"))
+                                .distinct()
+                                .count()
+                        == 48);
+
+        assertThat(Files.readAllLines(folder.resolve("widths"))).allMatch(width -> Integer.parseInt(width) <= 16);
+    }
+
+    @Test
+    void boxKeepsNoMoreAppsThanItsDriverCanFreezeInTheLongestLease() throws Exception {
+        Path slow = before("freeze", "sleep 3.3");
+        wake(20);
+
+        eventually("the last four are given up", () -> fixture.gone.size() == 4);
+        Files.delete(slow);
+
+        assertThat(fixture.outlook.mostRuns()).isEqualTo(16);
+        assertThat(fixture.gone).containsOnlyKeys(17, 18, 19, 20);
+    }
+
+    private void wake(int apps) throws Exception {
+        for (int run = 1; run <= apps; run++) {
+            fixture.start(run, "app" + run);
+        }
+        eventually("they have started", () -> fixture.started.size() == apps);
+    }
+
+    private Path before(String verb, String script) throws IOException {
+        return Files.writeString(folder.resolve("before-" + verb), script + "\n");
     }
 
     private void wakeShop() throws Exception {

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Apps that are no children of the guard, under the example driver. */
 @Timeout(300)
@@ -125,15 +127,113 @@ class DriverIT {
         }
     }
 
-    /** The preamble is run in the test's folder before each call of the example driver. */
+    @ParameterizedTest
+    @ValueSource(strings = {"tail -f /dev/null --pid=$$ <\"$0\" & exec 2>\"$0\"", "true <\"$0\" & exec 2>\"$0\"; wait"})
+    void aDriverThatTalksStopsItsAppThoughTheBoxsLogIsStalledOrClosed(String log) throws IOException {
+        var wrapper = List.of(
+                "/bin/sh",
+                "-c",
+                "mkfifo \"$0\"; " + log + "; exec \"$@\"",
+                dir.resolve("log").toString());
+        Daemon box = startBox(wrapper, "head -c 100000 /dev/zero >&2 || exit");
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+
+        assertThat(box.terminate()).isZero();
+
+        assertThat(Probe.isAlive(app)).isFalse();
+    }
+
+    @Test
+    void aDriverIsStillCalledOnceTheJdkHasBeenRemoved() throws Exception {
+        Path java = Path.of("/proc/" + cluster.store().process().pid(), "exe").toRealPath();
+        Path original = java.resolve("../..").normalize();
+        Path jdk = dir.resolve("jdk");
+        run("cp", "-a", original.toString(), jdk.toString());
+        // A JDK from conda finds the system's libraries beside its folder.
+        Daemon box = startBox(
+                List.of("env", "JAVA_HOME=" + jdk, "LD_LIBRARY_PATH=" + original.getParent(), "LAMPLIGHTER_AOT=off"),
+                "");
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+        assertThat(guardOf(box).info().command()).contains(jdk + "/bin/java");
+        run("rm", "-r", jdk.toString());
+
+        box.kill();
+
+        Probe.awaitGone(List.of(app));
+    }
+
+    @Test
+    void appsAreFrozenWithoutAListingWhenAgentAndGuardAreKilledTogether() throws IOException {
+        Daemon box = startBox("[ -e broken ] && [ \"$1\" != freeze ] && exit 1");
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+        long lastResort = switchOf(box);
+        Path broken = Files.createFile(dir.resolve("broken"));
+
+        killAgentAndGuard(box);
+
+        await().atMost(PATIENCE).until(() -> Probe.state(app) == 'T');
+        Files.delete(broken);
+        Probe.awaitGone(List.of(app, lastResort));
+    }
+
+    @Test
+    void aWorkerThatOutlastsItsAppsFirstProcessIsKilledBeforeTheStopIsConfirmed() throws IOException {
+        Path app = Files.writeString(dir.resolve("app"), """
+                #!/bin/bash
+                (trap '' TERM; echo $BASHPID >worker; for fd in {3..20}; do eval "exec $fd<&-"; done; exec sleep 600) &
+                exec ./counter.py
+                """);
+        Files.setPosixFilePermissions(app, PosixFilePermissions.fromString("rwx------"));
+        Daemon box = startBox("DRIVER_PROGRAM='" + app + "'");
+        edge.served("shop.test");
+        long worker = Long.parseLong(Files.readString(dir.resolve("worker")).strip());
+
+        assertThat(box.terminate()).isZero();
+
+        assertThat(Probe.isAlive(worker)).isFalse();
+    }
+
+    @Test
+    void aBoxWhoseDriverCannotListSaysThatItIsUnwell() throws IOException {
+        Daemon box = startBox("[ -e broken ] && exit 1");
+        edge.served("shop.test");
+
+        Path broken = Files.createFile(dir.resolve("broken"));
+        await().atMost(PATIENCE).until(() -> box.admin("/readyz").body().contains("the driver's list exited"));
+
+        Files.delete(broken);
+        await().atMost(PATIENCE).until(() -> box.admin("/readyz").statusCode() == 200);
+    }
+
+    @Test
+    void anAppStartsThoughNothingCanBeWrittenUnderTheBoxsData() throws IOException {
+        Files.createFile(Files.createDirectory(dir.resolve("a")).resolve("driver"));
+        startBox("");
+
+        edge.served("shop.test");
+    }
+
+    private static void run(String... command) throws Exception {
+        assertThat(new ProcessBuilder(command).inheritIO().start().waitFor()).isZero();
+    }
+
     private Daemon startBox(String preamble) throws IOException {
+        return startBox(List.of(), preamble);
+    }
+
+    /** The preamble is run in the test's folder before each call of the example driver. */
+    private Daemon startBox(List<String> wrapper, String preamble) throws IOException {
         Path driver = Files.writeString(
                 Files.createTempFile(dir, "driver", ""),
                 "#!/bin/sh\ncd '" + dir + "'\n" + preamble + "\nexec '" + Probe.EXAMPLE + "/driver.py' \"$1\"\n");
         Files.setPosixFilePermissions(driver, PosixFilePermissions.fromString("rwx------"));
         // A copy, because the cluster ends by killing whatever runs from its folder.
         Path app = Files.copy(Probe.EXAMPLE.resolve("counter.py"), dir.resolve("counter.py"), REPLACE_EXISTING);
-        return cluster.box(
+        return cluster.boxUnder(
+                wrapper,
                 "a",
                 "--app-driver=" + driver,
                 "--app-env=DRIVER_PROGRAM=" + app,
@@ -149,7 +249,11 @@ class DriverIT {
     }
 
     private static ProcessHandle guardOf(Daemon box) {
-        return box.process().children().findAny().orElseThrow();
+        return box.process()
+                .children()
+                .filter(child -> child.info().commandLine().orElse("").contains(" guard "))
+                .findAny()
+                .orElseThrow();
     }
 
     private static long switchOf(Daemon box) {

@@ -52,6 +52,26 @@ class IsolationIT {
     }
 
     @Test
+    void appOfAnotherUserCanOpenItsOutputByName() throws IOException {
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can separate apps");
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
+        Path counter = Files.copy(Probe.EXAMPLE.resolve("counter.py"), dir.resolve("counter.py"));
+        Path app = Files.writeString(
+                dir.resolve("app"), "#!/bin/sh\necho \"I am $(id -u)\" >/dev/stdout && exec '" + counter + "'\n");
+        for (Path program : List.of(app, counter)) {
+            Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "shop.test");
+            Daemon box = cluster.box("a", "--app-command=" + app, Probe.PATH);
+
+            cluster.edge("e").served("shop.test");
+
+            assertThat(box.log()).containsPattern("app shop.test: I am [1-9]");
+        }
+    }
+
+    @Test
     void daemonThatShedsItsMarkIsKilledAndNamed() throws IOException {
         var probe = new Probe(dir);
         try (var cluster = Cluster.start(dir)) {

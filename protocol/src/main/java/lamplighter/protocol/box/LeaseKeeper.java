@@ -29,6 +29,7 @@ final class LeaseKeeper {
     private final BeatWriter beatWriter;
     private final EdgeSessions edgeSessions;
     private final Withdrawals withdrawals;
+    private final ShortLease shortLease;
     private final Apps apps;
     private final Runnable onConfirmed;
     private @Nullable LocalTick lapsedAt;
@@ -50,6 +51,7 @@ final class LeaseKeeper {
         this.beatWriter = beatWriter;
         this.edgeSessions = edgeSessions;
         this.withdrawals = withdrawals;
+        this.shortLease = shortLease;
         this.apps = apps;
         this.onConfirmed = onConfirmed;
         context = scope.context();
@@ -59,6 +61,7 @@ final class LeaseKeeper {
 
     /** Only for a member. */
     void update() {
+        shortLease.setFreezeTime(apps.freezeTime());
         if (lease.runsOnBeats()) {
             vouching.leaseRuns();
         }
@@ -74,6 +77,11 @@ final class LeaseKeeper {
         public void confirmMembership(Runnable confirmed) {
             // A roster without us, or damage, ends the incarnation before this callback could run.
             follower.refreshAtOnce(scope.whileOpen(confirmed));
+        }
+
+        @Override
+        public Duration freezeTime() {
+            return apps.freezeTime();
         }
 
         @Override

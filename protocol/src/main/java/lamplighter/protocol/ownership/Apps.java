@@ -17,7 +17,7 @@ public interface Apps {
      */
     void leaseExtended(String incarnation, LocalTick until);
 
-    /** How long before that deadline the guard begins to freeze them. */
+    /** How much time before that deadline the guard wants for freezing them. It may grow with the apps that are awake. */
     default Duration freezeTime() {
         return Duration.ZERO;
     }

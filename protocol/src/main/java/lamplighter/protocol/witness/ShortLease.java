@@ -20,22 +20,22 @@ public final class ShortLease {
     /** The lease must outlast a delay of this many times the worst that was seen. */
     private static final int HEADROOM = 2;
 
-    private final Duration stopTime;
+    private Duration freezeTime;
     private Duration needed = Duration.ZERO;
     private LocalTick neededAt = LocalTick.LONG_AGO;
 
     /** @param freezeTime how much sooner than others this box's guard must begin to freeze the apps */
     public ShortLease(Duration freezeTime) {
-        stopTime = Lease.STOP_MARGIN.plus(freezeTime);
-        observe(Duration.ZERO, LocalTick.LONG_AGO);
+        this.freezeTime = freezeTime;
+    }
+
+    public void setFreezeTime(Duration freezeTime) {
+        this.freezeTime = freezeTime;
     }
 
     /** @param delay from when a request was due until its vouches were in, which takes in any stall of the box */
     void observe(Duration delay, LocalTick now) {
-        long outlasts = stopTime.plus(delay.multipliedBy(HEADROOM)).toMillis();
-        long millis = outlasts * REQUESTS_PER_LEASE / (REQUESTS_PER_LEASE - 1);
-        Duration lease = Spans.min(
-                Settings.LONGEST_WITNESS_LEASE, Duration.ofMillis(Math.ceilDiv(millis, STEP_MILLIS) * STEP_MILLIS));
+        Duration lease = Spans.min(Settings.LONGEST_WITNESS_LEASE, outlasting(delay));
         if (lease.compareTo(needed) >= 0 || now.since(neededAt).compareTo(REMEMBERED) > 0) {
             needed = lease;
             neededAt = now;
@@ -43,6 +43,18 @@ public final class ShortLease {
     }
 
     Duration atLeast(Duration setting) {
-        return Spans.max(setting, needed);
+        Duration least = Spans.min(Settings.LONGEST_WITNESS_LEASE, outlasting(Duration.ZERO));
+        return Spans.max(setting, Spans.max(needed, least));
+    }
+
+    /** False if the apps take longer to freeze than any short lease has room for. The box then does without witnesses. */
+    boolean isPossible() {
+        return outlasting(Duration.ZERO).compareTo(Settings.LONGEST_WITNESS_LEASE) <= 0;
+    }
+
+    private Duration outlasting(Duration delay) {
+        Duration span = Lease.STOP_MARGIN.plus(freezeTime).plus(delay.multipliedBy(HEADROOM));
+        long millis = span.toMillis() * REQUESTS_PER_LEASE / (REQUESTS_PER_LEASE - 1);
+        return Duration.ofMillis(Math.ceilDiv(millis, STEP_MILLIS) * STEP_MILLIS);
     }
 }

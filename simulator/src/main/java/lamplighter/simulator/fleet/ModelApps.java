@@ -54,6 +54,7 @@ public final class ModelApps implements Apps {
     private final List<String> prepared = new ArrayList<>();
     private final List<Runnable> unheard = new ArrayList<>();
     private long guardHearsFrom;
+    private Duration freezeTime = Duration.ZERO;
 
     ModelApps(Agent agent, BoxMachine machine) {
         this.agent = agent;
@@ -81,6 +82,16 @@ public final class ModelApps implements Apps {
     public void delayGuard(Duration period) {
         guardHearsFrom = timeline.now() + period.toNanos();
         timeline.after(period, this::guardCatchesUp);
+    }
+
+    /** From now on the guard asks for that much of the lease, as one with many apps under a driver does. */
+    public void wantToFreeze(Duration time) {
+        freezeTime = time;
+    }
+
+    @Override
+    public Duration freezeTime() {
+        return freezeTime;
     }
 
     /** The tenures under which some app is executing at this instant. */

@@ -1,0 +1,100 @@
+package lamplighter.box.process;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import lamplighter.box.process.DriverRun.Verb;
+import lamplighter.protocol.time.Scheduler;
+
+/**
+ * Gives the runs their turns to call the driver, freezes first. Hundreds of calls at once would all overrun their time
+ * limits, and none would freeze its app.
+ */
+final class DriverCalls {
+    /** Freezes and thaws together. */
+    static final int FREEZES_AT_ONCE = 16;
+
+    /** Of stops, and of kills. They mostly wait. */
+    private static final int ENDINGS_AT_ONCE = 64;
+
+    private final Scheduler scheduler;
+    private final Set<DriverRun> runs = new LinkedHashSet<>();
+    private boolean frozen;
+    private boolean raised;
+    private boolean proceeding;
+
+    DriverCalls(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    void add(DriverRun run) {
+        runs.add(run);
+    }
+
+    void remove(DriverRun run) {
+        runs.remove(run);
+    }
+
+    boolean isFrozen() {
+        return frozen;
+    }
+
+    void setFrozen(boolean isFrozen) {
+        frozen = isFrozen;
+        raiseWhile(frozen);
+        if (frozen) {
+            runs.forEach(DriverRun::boxFroze);
+        }
+        proceed();
+    }
+
+    /** Call it whenever a call may have fallen due, or ended. */
+    void proceed() {
+        if (!proceeding) {
+            proceeding = true;
+            scheduler.after(Duration.ZERO, this::makeOneCall);
+        }
+    }
+
+    /** Between any two calls, the guard gets to look at the lease. */
+    private void makeOneCall() {
+        proceeding = false;
+        boolean freezeWaits = firstDue(Verb.FREEZE, false).isPresent();
+        raiseWhile(frozen || freezeWaits || inFlight(Verb.FREEZE) > 0);
+        for (Verb verb : List.of(Verb.FREEZE, Verb.THAW, Verb.KILL, Verb.STOP)) {
+            // Nothing takes the driver's time from a freeze, but the kill that has to stand in for one.
+            Optional<DriverRun> next = firstDue(verb, freezeWaits && verb != Verb.FREEZE);
+            if (next.isPresent() && hasRoomFor(verb)) {
+                next.get().call(verb);
+                proceed();
+                return;
+            }
+        }
+    }
+
+    private Optional<DriverRun> firstDue(Verb verb, boolean onlyIfFreezeFailed) {
+        return runs.stream()
+                .filter(run -> run.due() == verb && (!onlyIfFreezeFailed || run.freezeFailed()))
+                .findFirst();
+    }
+
+    private boolean hasRoomFor(Verb verb) {
+        return (verb == Verb.FREEZE || verb == Verb.THAW)
+                ? inFlight(Verb.FREEZE) + inFlight(Verb.THAW) < FREEZES_AT_ONCE
+                : inFlight(verb) < ENDINGS_AT_ONCE;
+    }
+
+    private long inFlight(Verb verb) {
+        return runs.stream().filter(run -> run.inFlight() == verb).count();
+    }
+
+    /** Not for good: the calls that start apps share the guard's session, and must not outrank the agent. */
+    private void raiseWhile(boolean freezing) {
+        if (raised != freezing) {
+            raised = freezing;
+            Priority.raiseSession(raised);
+        }
+    }
+}
