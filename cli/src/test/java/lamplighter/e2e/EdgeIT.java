@@ -256,13 +256,16 @@ class EdgeIT {
         }
     }
 
-    /** After a small burst under traffic, G1 finds no reason to mark the heap. Here it is told to find none. */
+    /**
+     * After a small burst under traffic, G1 finds no reason to mark the heap. Here it is told to find none. That also ends the
+     * periodic collections, which leaves their pace to one client, so the young generation is small enough for a slow one to fill.
+     */
     @Test
     @Execution(ExecutionMode.CONCURRENT)
     void theHeapIsGivenBackEvenIfTheCollectorWouldNeverMarkIt() throws Exception {
         Daemon edge = edge(
                 "http://" + Launcher.freeAddress(),
-                "-Xms64m -Xmx1g -XX:G1PeriodicGCInterval=0 -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=100");
+                "-Xms64m -Xmx1g -XX:MaxNewSize=16m -XX:G1PeriodicGCInterval=0 -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=100");
         try {
             swell(edge);
             await().atMost(Duration.ofMinutes(3)).until(() -> {
