@@ -1,5 +1,7 @@
 package lamplighter.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -70,6 +72,15 @@ final class Chain implements AutoCloseable {
     /** The app's end of the box's next connection. */
     RawClient accept() throws IOException {
         return new RawClient(appPort.accept());
+    }
+
+    /** Plays the app for one request, which it returns once the box has closed the connection. */
+    RawClient.Message serve(String reply) throws IOException {
+        try (var connection = accept()) {
+            var request = connection.read();
+            assertThat(connection.send(reply).rest()).isEmpty();
+            return request;
+        }
     }
 
     @Override

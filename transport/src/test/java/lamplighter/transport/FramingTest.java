@@ -22,11 +22,14 @@ import java.util.Locale;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.transport.StrictParser.Request;
+import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.Upstream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No byte of one visitor's request or reply becomes part of another's. */
@@ -179,14 +182,65 @@ class FramingTest {
         }
     }
 
-    @Test
-    void bytesOnAnIdleConnectionEndIt() throws IOException {
+    /** The app may yet write more than it said, or be left with a body, so the next visitor must not be given its connection. */
+    @ParameterizedTest
+    @CsvSource({"GET,0,200,0", "HEAD,0,200,5", "GET,0,204,0", "GET,0,304,5", "POST,5,413,0"})
+    void noPromiseGetsAnAppsConnectionASecondRequest(String method, int unread, int status, int stated)
+            throws IOException {
+        String first = method + " / HTTP/1.1\nHost: a\nContent-Length: " + unread + "\n\n" + "x".repeat(unread);
+        try (var client = chain.client().send(first + GET);
+                var app = chain.accept()) {
+            app.head();
+            app.send("HTTP/1.1 " + status + " Hm\n" + KEPT + "Content-Length: " + stated + "\n\n");
+            assertThat(client.head().status()).isEqualTo(status);
+            assertThat(app.rest()).isEqualTo("x".repeat(unread));
+            chain.serve(OK);
+            assertThat(client.read().body()).isEqualTo("ok");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "Content-Length: 5\n\n", "Transfer-Encoding: chunked\n\n"})
+    void a205EndsWithItsHeadOnEveryHop(String framing) throws IOException {
         try (var client = chain.client().send(GET);
                 var app = chain.accept()) {
             app.read();
-            app.send(OK);
-            client.read();
-            assertThat(app.send("HTTP/1.1 200 OK\nSet-Cookie: ").rest()).isEmpty();
+            app.send("HTTP/1.1 205 Reset Content\n" + framing);
+            assertThat(client.head().headers()).containsEntry("Content-Length", "0");
+            client.send(GET);
+            chain.serve(OK);
+            assertThat(client.read().body()).isEqualTo("ok");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"102,200", "103,200", "199,200", "099,502", "1000,502"})
+    void aProxyInFrontGetsOneHeadForEachRequest(String first, int status) throws IOException {
+        try (var client = chain.client().send("HEAD / HTTP/1.1\nHost: a\n\n")) {
+            chain.serve("HTTP/1.1 " + first + " Hm\n\nHTTP/1.1 200 OK\nContent-Length: 2\n\n");
+            assertThat(client.head().status()).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void aReplyWithNoBodyIsNotHeldBetweenItsHeadAndItsEnd() throws IOException {
+        var pieces = new AtomicInteger();
+        chain.onBox = exchange -> {
+            exchange.observe(new Observer() {
+                @Override
+                public boolean replyMayLeave() {
+                    return pieces.incrementAndGet() == 1;
+                }
+            });
+            exchange.forward(chain.app);
+        };
+        try (var client = chain.client().send(GET)) {
+            chain.serve("HTTP/1.1 204 No Content\n\n");
+            assertThat(client.read().status()).isEqualTo(204);
+            pieces.set(0);
+            client.send(GET);
+            chain.serve("HTTP/1.1 304 Not Modified\n\n");
+            assertThat(client.read().status()).isEqualTo(304);
         }
     }
 

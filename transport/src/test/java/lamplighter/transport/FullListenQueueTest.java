@@ -1,6 +1,5 @@
 package lamplighter.transport;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static lamplighter.transport.RelayTest.GET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,8 @@ import lamplighter.transport.http.Upstream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests wait for an app that is slow to accept, and that promises nothing about its connections. */
 class FullListenQueueTest {
@@ -47,26 +48,17 @@ class FullListenQueueTest {
         }
     }
 
-    @Test
-    void anAppThatKeepsItsConnectionsCatchesUpOverThem() throws Exception {
-        queueUp(40, GET);
+    @ParameterizedTest
+    @ValueSource(strings = {GET, "POST / HTTP/1.1\nHost: a\nContent-Length: 2\n\nhi"})
+    void everyRequestIsAnsweredOnAConnectionOfItsOwn(String request) throws Exception {
+        queueUp(40, request);
         startWorkers(2, connection -> {
             try {
                 answerAll(connection);
             } finally {
-                Thread.sleep(300); // So that requests still wait, if a slow machine takes several trials.
+                Thread.sleep(50); // So that the queue stays full.
             }
         });
-
-        assertThat(reused.tryAcquire(10, 30, SECONDS)).isTrue();
-        startWorkers(40, this::answerAll);
-        allAreAnswered();
-    }
-
-    @Test
-    void aConnectionThatCarriedABodyIsStillNotReused() throws Exception {
-        queueUp(8, "POST / HTTP/1.1\nHost: a\nContent-Length: 2\n\nhi");
-        startWorkers(2, this::answerAll);
 
         allAreAnswered();
         assertThat(reused.availablePermits()).isZero();

@@ -119,16 +119,13 @@ class LimitsTest {
         try (var chain = new Chain();
                 var client = chain.client()) {
             client.send(GET.repeat(1000));
-            try (var app = chain.accept()) {
-                int answered = 0;
-                for (boolean open = true; open; answered++) {
-                    app.read();
-                    app.send(OK);
-                    open = !client.read().headers().containsKey("Connection");
-                }
-                assertThat(answered).isLessThan(1000);
-                assertThat(client.rest()).isEmpty();
+            int answered = 0;
+            for (boolean open = true; open; answered++) {
+                chain.serve(OK);
+                open = !client.read().headers().containsKey("Connection");
             }
+            assertThat(answered).isLessThan(1000);
+            assertThat(client.rest()).isEmpty();
         }
     }
 

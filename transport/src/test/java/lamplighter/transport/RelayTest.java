@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client and an app see of each other, through both relays. */
 class RelayTest {
@@ -33,7 +34,7 @@ class RelayTest {
     RelayTest() throws IOException {}
 
     @Test
-    void requestsShareConnectionsAndLoseHopByHopHeaders() throws IOException {
+    void requestsShareAConnectionToTheBoxAndLoseHopByHopHeaders() throws IOException {
         client.send("""
                 POST /a?b=c HTTP/1.1
                 Host: shop.example
@@ -54,12 +55,11 @@ class RelayTest {
             var reply = client.read();
             assertThat(reply.status()).isEqualTo(201);
             assertThat(reply.headers()).containsOnlyKeys("Content-Length", "Date");
-
-            client.send(GET);
-            assertThat(app.read().line()).isEqualTo("GET / HTTP/1.1");
-            app.send(OK);
-            assertThat(client.read().body()).isEqualTo("ok");
         }
+        client.send(GET);
+        assertThat(chain.serve(OK).line()).isEqualTo("GET / HTTP/1.1");
+        assertThat(client.read().body()).isEqualTo("ok");
+        assertThat(chain.boxRelay.connections()).isOne();
     }
 
     @Test
@@ -84,20 +84,41 @@ class RelayTest {
         assertThat(envelope.join()).isEqualTo(new Envelope("shop", 7, 1L << 52, 3));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Lamplighter.Route", "lamplighter~x", "Content.Length", "Transfer+Encoding"})
+    void noPunctuationDisguisesAReservedHeader(String name) throws IOException {
+        client.send("GET / HTTP/1.1\nHost: a\n" + name + ": 1\nX.Mine: 1\n\n");
+        assertThat(chain.serve(OK).headers()).containsOnlyKeys("Host", "Via", "X.Mine");
+    }
+
+    @Test
+    void connectionCannotRemoveAProxysAccountOfItsVisitor() throws IOException {
+        client.send("""
+                GET / HTTP/1.1
+                Host: a
+                Connection: x-forwarded-for, X-Forwarded-Proto, Forwarded, X-Real-IP
+                X-Forwarded-For: 192.0.2.1
+                X-Forwarded-Proto: https
+                Forwarded: for=192.0.2.1
+                X-Real-IP: 192.0.2.1
+
+                """);
+        assertThat(chain.serve(OK).headers())
+                .containsOnlyKeys("Host", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "Forwarded", "X-Real-IP");
+    }
+
     @Test
     void pipelinedRequestsAreAnsweredInOrder() throws IOException {
         client.send("HEAD /1 HTTP/1.1\nHost: a\n\nPUT /2 HTTP/1.1\nHost: a\nContent-Length: 1\n\nx" + GET);
-        try (var app = chain.accept()) {
-            assertThat(app.read().line()).startsWith("HEAD /1");
-            app.send("HTTP/1.1 200 OK\n" + KEPT + "Content-Length: 99\n\n");
-            assertThat(app.read().body()).isEqualTo("x");
-            app.send("HTTP/1.1 204 No Content\n" + KEPT + "\n");
-            app.read();
-            app.send(OK);
-            assertThat(client.head().headers()).containsEntry("Content-Length", "99");
-            assertThat(client.read().status()).isEqualTo(204);
-            assertThat(client.read().body()).isEqualTo("ok");
-        }
+        assertThat(chain.serve("HTTP/1.1 200 OK\n" + KEPT + "Content-Length: 99\n\n")
+                        .line())
+                .startsWith("HEAD /1");
+        assertThat(chain.serve("HTTP/1.1 204 No Content\n" + KEPT + "\n").body())
+                .isEqualTo("x");
+        chain.serve(OK);
+        assertThat(client.head().headers()).containsEntry("Content-Length", "99");
+        assertThat(client.read().status()).isEqualTo(204);
+        assertThat(client.read().body()).isEqualTo("ok");
     }
 
     @Test
@@ -106,7 +127,6 @@ class RelayTest {
         try (var app = chain.accept()) {
             app.read();
             app.send("HTTP/1.1 103 Early Hints\nLink: </a>\n\nHTTP/1.0 200 OK\nContent-Type: text/event-stream\n\n");
-            assertThat(client.head().headers()).containsEntry("Link", "</a>");
             assertThat(client.head().headers()).containsEntry("Transfer-Encoding", "chunked");
             for (String event : new String[] {"data: 1", "data: 2"}) {
                 app.send(event);

@@ -28,7 +28,6 @@ class UploadTest {
                 var app = chain.accept()) {
             assertThat(app.head().headers()).containsOnlyKeys("Host", "Via", "Expect", "Content-Length");
             app.send("HTTP/1.1 103 Hints\n\nHTTP/1.1 401 No\nContent-Length: 0\n\n");
-            assertThat(client.head().status()).isEqualTo(103);
             assertThat(client.head().status()).isEqualTo(401);
             assertThat(client.rest()).isEmpty();
         }

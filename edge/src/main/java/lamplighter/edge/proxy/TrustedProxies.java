@@ -53,11 +53,11 @@ public final class TrustedProxies {
     void describeClient(HttpHeaders headers, InetSocketAddress peer, String host) {
         String address = NetUtil.toAddressString(peer.getAddress());
         if (!trusts(peer)) {
-            Headers.dropIf(headers, TrustedProxies::describesClient);
+            Headers.dropIf(headers, Headers::describesClient);
             headers.add(FOR, address).add(HOST, host).add(PROTO, HTTP);
             return;
         }
-        Headers.dropIf(headers, name -> describesClient(name) && name.toString().contains("_"));
+        Headers.dropIf(headers, name -> Headers.describesClient(name) && !Headers.isPlain(name));
         List<String> chain = new ArrayList<>(headers.getAll(FOR));
         chain.add(address);
         headers.set(FOR, String.join(", ", chain));
@@ -76,11 +76,5 @@ public final class TrustedProxies {
             }
         }
         return false;
-    }
-
-    private static boolean describesClient(CharSequence name) {
-        return Headers.startsWith(name, "x-forwarded-")
-                || Headers.startsWith(name, "x-real-ip")
-                || AsciiString.contentEqualsIgnoreCase(name, "forwarded");
     }
 }

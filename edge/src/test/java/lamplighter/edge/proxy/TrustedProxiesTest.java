@@ -21,6 +21,8 @@ class TrustedProxiesTest {
                 .add("x-forwarded-for", "192.0.2.2")
                 .add("X-Forwarded-Proto", "https")
                 .add("X_Forwarded_Host", "other.example")
+                .add("X.Forwarded.Port", "1")
+                .add("X-Real~IP", "192.0.2.9")
                 .add("X-Real-IP", "192.0.2.1")
                 .add("Forwarded", "for=192.0.2.1");
         TrustedProxies.parse("10.0.0.0/8, fd00::1")

@@ -4,14 +4,11 @@ import static io.netty.handler.codec.http.HttpResponseStatus.CONTINUE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
@@ -20,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One try at giving a request to an upstream. It decides the only thing that makes a second try safe: no app saw the
  * request if nothing was written, or if a box answered with a refusal. Every other failure may have reached an app.
+ *
+ * <p>Only a connection to a box carries another request, since only there do both ends surely agree where an exchange ended.
+ * An app may leave a body unread, write past its reply or close unannounced, each too late to be seen, and the next visitor
+ * would pay for it.
  */
 final class Attempt {
     private static final int AGE_PER_DIAL_DELAY = 16;
@@ -30,7 +31,7 @@ final class Attempt {
     private enum State {
         CONNECTING,
         SENT,
-        INTERIM,
+        CONTINUED,
         REFUSED,
         REPLYING,
         TUNNEL,
@@ -50,7 +51,7 @@ final class Attempt {
     private String refusal = "";
     private @Nullable WebSocketFrames clientsFrames;
     private boolean borrowed;
-    private boolean keepAlive;
+    private @Nullable HttpResponse headAlone;
     private boolean reusable;
     private boolean resetEndsReply;
 
@@ -91,7 +92,7 @@ final class Attempt {
     void send(Outbound connection) {
         state = State.SENT;
         outbound = connection;
-        connection.lendTo(this, exchange.request().method().equals(HttpMethod.HEAD));
+        connection.lendTo(this, isHead());
         if (upstream.isBox()) {
             expectation.writeForBox(upload.isSmall());
         }
@@ -137,7 +138,7 @@ final class Attempt {
                 Headers.dropOurs(last.trailingHeaders());
             }
             release(true);
-            reply.send(last);
+            reply.send(headAlone == null ? last : Reply.whole(headAlone, last));
         } else if (state == State.REPLYING && piece instanceof HttpContent part) {
             exchange.moved(part.content().readableBytes());
             reply.send(piece);
@@ -154,14 +155,17 @@ final class Attempt {
     }
 
     private void receivedHead(HttpResponse head) {
-        boolean switching = head.status().code() == SWITCHING_PROTOCOLS.code();
-        if (!Headers.hasPlainFraming(head.headers()) || (switching && !exchange.isUpgrade())) {
+        int status = head.status().code();
+        boolean switching = status == SWITCHING_PROTOCOLS.code();
+        if (status < 100
+                || status > 999
+                || !Headers.hasPlainFraming(head.headers())
+                || (switching && !exchange.isUpgrade())) {
             fail("the reply was malformed");
             return;
         }
         exchange.replied();
-        keepAlive = HttpUtil.isKeepAlive(head);
-        reusable = keepAlive && (upstream.isBox() || appKeepsConnection(head));
+        reusable = upstream.isBox() && HttpUtil.isKeepAlive(head);
         // An app's request is committed once it is sent, so only a box is ever believed here.
         String reason = upload.isCommitted() ? null : Answers.refusalIn(head);
         if (reason != null) {
@@ -181,35 +185,27 @@ final class Attempt {
                 outbound.becomeTunnel();
             }
             reply.send(head);
-        } else if (head.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
-            state = State.INTERIM;
+        } else if (status == CONTINUE.code()) {
+            state = State.CONTINUED;
             upload.commit();
-            if (head.status().code() == CONTINUE.code()) {
-                exchange.askForBody();
-            } else {
-                var interim = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, head.status());
-                interim.headers().set(head.headers());
-                reply.send(interim);
-            }
-        } else {
+            exchange.askForBody();
+        } else if (status >= 200) { // Any other interim reply stops here: nginx, for one, takes it for the final one.
             state = State.REPLYING;
             // An app that turns an upload down and closes with the body unread causes a reset.
             resetEndsReply = !upload.isEmpty() && head.status().code() >= 300;
             upload.commit();
-            reply.send(head);
+            if (ReplyDecoder.mayHaveBody(isHead(), head) && HttpUtil.getContentLength(head, -1L) != 0) {
+                reply.send(head);
+            } else {
+                headAlone =
+                        head; // It leaves with its end, or the next hop could reuse a connection that is still busy.
+            }
             exchange.updateFlow();
         }
     }
 
-    /**
-     * Some servers close after a reply without saying so, and others leave an unread body to be taken for the next
-     * request. Neither may cost a request, and none is sent twice, so an app's connection is reused only on its promise,
-     * or after a {@link ReuseTrial}.
-     * Where each new connection has to be checked, HTTP's default is taken for one, unless there was a body.
-     */
-    private boolean appKeepsConnection(HttpResponse head) {
-        return Headers.promisesToKeep(head.headers(), loop.limits().upstreamIdle())
-                || (upstream.check() != null && upload.isEmpty());
+    private boolean isHead() {
+        return exchange.request().method().equals(HttpMethod.HEAD);
     }
 
     /** The upstream takes no more of the body, which is discarded from here on. Its reply may still be read. */
@@ -266,7 +262,7 @@ final class Attempt {
             case CONNECTING -> exchange.unreachable(why);
             case REFUSED -> exchange.refused(refusal);
             case SENT -> exchange.lost(why);
-            case INTERIM, REPLYING -> exchange.broken(why);
+            case CONTINUED, REPLYING -> exchange.broken(why);
             case TUNNEL -> reply.send(LastHttpContent.EMPTY_LAST_CONTENT);
             case OVER -> {}
         }
@@ -292,8 +288,6 @@ final class Attempt {
             connection.close();
         } else if (reusable && upload.hasEnded() && connection.isClean()) {
             loop.acquirer().giveBack(connection);
-        } else if (keepAlive && upload.isEmpty() && upload.hasEnded() && connection.isClean()) {
-            loop.acquirer().giveBackUnpromised(connection);
         } else {
             connection.retire();
         }

@@ -8,10 +8,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first.
+ * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first. One to an app
+ * is always new.
  *
  * <p>If each attempt dialled for itself, the requests released after an outage would start thousands of TLS handshakes,
  * and the delay of those would start more. So attempts that {@linkplain Attempt#dialDelayLeft may wait} share the
@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionAcquirer {
     private static final int FIRST_DIALS = 2;
     private static final int MOST_DIALS = 16;
+    /** A dial that is {@linkplain Upstream#check checked} spends most of its time waiting for a verdict that many can share. */
+    private static final int MOST_CHECKED_DIALS = 256;
+
     private static final int WAITERS_PER_CONNECTION = 16;
     /** Failed rounds of dials, with no attempt served between them, after which open connections are not waited for. */
     private static final int MOST_FAILURES = 4;
@@ -35,15 +38,17 @@ final class ConnectionAcquirer {
     /** The attempts that wait for one upstream, and the dials made for them. */
     private static final class Line {
         final LinkedHashSet<Attempt> waiting = new LinkedHashSet<>();
+        final int mostDials;
         int dialing;
-        int mayDial = FIRST_DIALS;
+        int mayDial;
         int failures;
         boolean pausing;
         boolean reminded;
 
-        /** From when the app's listen queue was found full. */
-        @Nullable
-        ReuseTrial trial;
+        Line(Upstream upstream) {
+            mostDials = upstream.check() == null ? MOST_DIALS : MOST_CHECKED_DIALS;
+            mayDial = upstream.check() == null ? FIRST_DIALS : MOST_DIALS;
+        }
 
         void serveNext(Outbound outbound) {
             failures = 0;
@@ -79,7 +84,7 @@ final class ConnectionAcquirer {
         if (idle != null) {
             attempt.send(idle);
         } else {
-            lines.computeIfAbsent(attempt.upstream(), _ -> new Line()).waiting.add(attempt);
+            lines.computeIfAbsent(attempt.upstream(), Line::new).waiting.add(attempt);
             serve(attempt.upstream());
         }
     }
@@ -100,16 +105,6 @@ final class ConnectionAcquirer {
             loop.execute(() -> serve(outbound.upstream())); // Not from within the read that ended its last reply.
         }
         shareRoomSoon();
-    }
-
-    /** For a connection that the app has not promised to keep. It is closed, unless attempts wait for the app to accept. */
-    void giveBackUnpromised(Outbound outbound) {
-        Line line = lines.get(outbound.upstream());
-        if (line == null || line.trial == null) {
-            outbound.retire();
-        } else {
-            line.trial.offer(outbound);
-        }
     }
 
     /** Closes idle connections until that many more fit in the loop's share. False if they do not. */
@@ -203,12 +198,14 @@ final class ConnectionAcquirer {
             connections.computeIfPresent(upstream, (_, open) -> open == 1 ? null : open - 1);
             closed();
         });
-        line.mayDial = Math.min(MOST_DIALS, line.mayDial + 1);
+        line.mayDial = Math.min(line.mostDials, line.mayDial + 1);
         var outbound = new Outbound(channel, upstream, pool, loop.limits());
-        if (line.waiting.isEmpty()) {
+        if (!line.waiting.isEmpty()) {
+            line.serveNext(outbound);
+        } else if (upstream.isBox()) {
             giveBack(outbound);
         } else {
-            line.serveNext(outbound);
+            outbound.retire();
         }
     }
 
@@ -218,9 +215,6 @@ final class ConnectionAcquirer {
             line.failures++;
         }
         if (!upstream.isBox() && cause instanceof ConnectTimeoutException) {
-            if (line.trial == null) {
-                line.trial = new ReuseTrial(loop, this::giveBack);
-            }
             return; // The app listens, and its queue is full.
         }
         if (upstream.isBox() && connections.containsKey(upstream) && line.failures < MOST_FAILURES) {

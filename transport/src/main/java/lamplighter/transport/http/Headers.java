@@ -17,13 +17,10 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Which headers stop at this hop. */
 public final class Headers {
@@ -38,11 +35,13 @@ public final class Headers {
 
     private static final AsciiString VIA_1_0 = AsciiString.cached("1.0 lamplighter");
     private static final AsciiString VIA_1_1 = AsciiString.cached("1.1 lamplighter");
-    private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=([0-9]{1,9})");
 
     private Headers() {}
 
-    /** Removes the standard hop-by-hop headers and those that Connection names, but never the framing or the host. */
+    /**
+     * Removes the standard hop-by-hop headers and those that Connection names, but never the framing, the host or an account
+     * of the client: a proxy in front may pass its visitor's Connection on beside its own X-Forwarded-For.
+     */
     static void dropHopByHop(HttpHeaders headers) {
         if (headers.contains(CONNECTION)) {
             for (String value : headers.getAll(CONNECTION)) {
@@ -50,7 +49,8 @@ public final class Headers {
                     String name = token.strip();
                     if (!CONTENT_LENGTH.contentEqualsIgnoreCase(name)
                             && !TRANSFER_ENCODING.contentEqualsIgnoreCase(name)
-                            && !HOST.contentEqualsIgnoreCase(name)) {
+                            && !HOST.contentEqualsIgnoreCase(name)
+                            && !describesClient(name)) {
                         headers.remove(name);
                     }
                 }
@@ -65,7 +65,7 @@ public final class Headers {
         dropIf(headers, name -> startsWith(name, "lamplighter-"));
     }
 
-    /** Drops what stops here, and what a CGI-style server could take for the framing: names with '_' for '-'. */
+    /** Drops what stops here, and what a CGI-style server could take for the framing: names with other punctuation for '-'. */
     static void prepareForNextHop(HttpRequest request, boolean upgrade, boolean fromClient) {
         HttpHeaders headers = request.headers();
         dropHopByHop(headers);
@@ -95,20 +95,26 @@ public final class Headers {
         return length == null ? 0 : Long.parseLong(length);
     }
 
-    /** Whether Keep-Alive says that an idle connection stays open for longer than this. */
-    static boolean promisesToKeep(HttpHeaders headers, Duration idle) {
-        Matcher timeout = KEEP_ALIVE_TIMEOUT.matcher(headers.get(KEEP_ALIVE, ""));
-        return timeout.find() && Long.parseLong(timeout.group(1)) > idle.toSeconds();
+    /** Whether some server would take this name for one of the headers in which a proxy says who its client is. */
+    public static boolean describesClient(CharSequence name) {
+        return startsWith(name, "x-forwarded-")
+                || startsWith(name, "x-real-ip")
+                || AsciiString.contentEqualsIgnoreCase(name, "forwarded");
     }
 
-    /** Ignores the name's case, and takes its '_' for '-', as CGI-style servers do. The prefix is in lower case. */
-    public static boolean startsWith(CharSequence name, String prefix) {
+    /** Whether '-' is the name's only punctuation, so that no server can confuse it with another such name. */
+    public static boolean isPlain(CharSequence name) {
+        return name.chars().allMatch(c -> c == '-' || Character.isLetterOrDigit(c));
+    }
+
+    /** Ignores the name's case, and takes all its punctuation for '-', as CGI-style servers do. The prefix is in lower case. */
+    private static boolean startsWith(CharSequence name, String prefix) {
         if (name.length() < prefix.length()) {
             return false;
         }
         for (int i = 0; i < prefix.length(); i++) {
             char c = name.charAt(i);
-            if ((c == '_' ? '-' : AsciiString.toLowerCase(c)) != prefix.charAt(i)) {
+            if ((Character.isLetterOrDigit(c) ? AsciiString.toLowerCase(c) : '-') != prefix.charAt(i)) {
                 return false;
             }
         }

@@ -63,7 +63,7 @@ final class Inbound extends Connection {
         var encoder = new HttpResponseEncoder() {
             @Override
             protected boolean isContentAlwaysEmpty(HttpResponse reply) {
-                return headRequest || super.isContentAlwaysEmpty(reply);
+                return !ReplyDecoder.mayHaveBody(headRequest, reply);
             }
         };
         channel.pipeline().addLast(encoder, decoder, this);

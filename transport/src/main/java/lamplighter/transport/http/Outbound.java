@@ -43,16 +43,12 @@ final class Outbound extends Connection {
     }
 
     void giveBack(long now) {
-        becomeIdle();
-        idleSince = now;
-        pool.put(this);
-    }
-
-    void becomeIdle() {
         flush();
         attempt = null;
         decoder.expectNothing();
         setReading(true);
+        idleSince = now;
+        pool.put(this);
     }
 
     /** From here on, bytes pass as they are. The decoder knows that from the 101. */
@@ -92,7 +88,7 @@ final class Outbound extends Connection {
         if (attempt != null) {
             attempt.received(piece);
         } else {
-            // Nothing was asked: a box's farewell, or an app's stray bytes.
+            // Nothing was asked: a box's farewell.
             ReferenceCountUtil.release(piece);
             close();
         }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's idle upstream connections. The newest is used first, so that spare ones age out. */
+/** One event loop's idle connections to boxes. The newest is used first, so that spare ones age out. */
 final class Pool {
     private final Map<Upstream, ArrayDeque<Outbound>> byUpstream = new HashMap<>();
     private final LinkedHashSet<Outbound> oldestFirst = new LinkedHashSet<>();

@@ -11,6 +11,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -140,14 +141,18 @@ final class Reply {
         HttpResponse head = unwrittenHead;
         if (head != null && piece instanceof LastHttpContent last) {
             unwrittenHead = null;
-            inbound.write(new DefaultFullHttpResponse(
-                    head.protocolVersion(), head.status(), last.content(), head.headers(), last.trailingHeaders()));
+            inbound.write(whole(head, last));
         } else if (piece instanceof HttpResponse first && !(piece instanceof LastHttpContent)) {
             unwrittenHead = first;
         } else {
             writeHead();
             inbound.write(piece);
         }
+    }
+
+    static FullHttpResponse whole(HttpResponse head, LastHttpContent last) {
+        return new DefaultFullHttpResponse(
+                head.protocolVersion(), head.status(), last.content(), head.headers(), last.trailingHeaders());
     }
 
     private void writeHead() {
@@ -180,11 +185,9 @@ final class Reply {
         exchange.replying(head);
         begun = true;
         HttpHeaders headers = head.headers();
-        int status = head.status().code();
-        boolean bodiless = headRequest || status == 204 || status == 304;
         keepAlive &= !inbound.isDraining() && exchange.requestCanFinish();
         inbound.date(headers);
-        if (!bodiless && !headers.contains(CONTENT_LENGTH)) {
+        if (ReplyDecoder.mayHaveBody(headRequest, head) && !headers.contains(CONTENT_LENGTH)) {
             eventStream = headers.get(CONTENT_TYPE, "").startsWith("text/event-stream");
             if (oldClient) {
                 headers.remove(TRANSFER_ENCODING);

@@ -31,6 +31,12 @@ final class ReplyDecoder extends HttpResponseDecoder {
                 : config.setStrictLineParsing(false).setAllowDuplicateContentLengths(true);
     }
 
+    /** The one rule for reading, framing and writing a reply. If those differed, bytes would be left for the next. */
+    static boolean mayHaveBody(boolean toHead, HttpResponse reply) {
+        int status = reply.status().code();
+        return !toHead && status >= 200 && status != 204 && status != 205 && status != 304;
+    }
+
     void expectReply(boolean toHead) {
         asked = true;
         headRequest = toHead;
@@ -57,7 +63,7 @@ final class ReplyDecoder extends HttpResponseDecoder {
 
     @Override
     protected boolean isContentAlwaysEmpty(HttpMessage reply) {
-        return headRequest || ((HttpResponse) reply).status().code() < 200 || super.isContentAlwaysEmpty(reply);
+        return !mayHaveBody(headRequest, (HttpResponse) reply);
     }
 
     @Override
