@@ -10,14 +10,20 @@ import picocli.CommandLine.Model.OptionSpec;
 
 /** Gives every flag a variable: {@code --idle-timeout} is {@code LAMPLIGHTER_IDLE_TIMEOUT}. The flag wins. */
 record EnvironmentDefaults(Map<String, String> environment, List<String> arguments) implements IDefaultValueProvider {
+    /** A box tells each app its name and box in these. A command that the app runs must not take them for its flags. */
+    private static final List<String> GIVEN_TO_APPS = List.of("LAMPLIGHTER_APP", "LAMPLIGHTER_BOX");
+
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
         if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
             return null;
         }
         String flag = option.longestName();
-        String value = environment.get(
-                "LAMPLIGHTER_" + flag.substring(2).replace('-', '_').toUpperCase(Locale.ROOT));
+        String variable = "LAMPLIGHTER_" + flag.substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
+        if (GIVEN_TO_APPS.contains(variable) && environment.keySet().containsAll(GIVEN_TO_APPS)) {
+            return null;
+        }
+        String value = environment.get(variable);
         // Picocli sets a switch to the opposite of its default, so one that is given must have none.
         if (value == null || value.isEmpty() || arguments.contains(flag)) {
             return null;

@@ -31,7 +31,13 @@ public final class Main {
     public static int run(String... args) {
         CommandLine cli = commandLine(args);
         int code = cli.execute(args);
-        cli.getOut().flush();
+        // Both flush, and both keep a failed write to themselves until they are asked.
+        boolean cut = cli.getOut().checkError() || System.out.checkError();
+        if (cut && code == CommandLine.ExitCode.OK) {
+            cli.getErr()
+                    .println("lamplighter: the output is incomplete, since it could not be written; is the disk full?");
+            code = CommandLine.ExitCode.SOFTWARE;
+        }
         cli.getErr().flush();
         return code;
     }

@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +72,24 @@ class MainTest {
         assertThat(Stream.of("--dry-run", "--json", "--replace", "--app")
                         .<Object>map(flag -> add.findOption(flag).getValue()))
                 .containsExactly(true, true, false, "flag");
+    }
+
+    @Test
+    void whatABoxTellsItsAppIsNoFlag() {
+        assertThat(appGiven(Map.of("LAMPLIGHTER_APP", "shop"))).isEqualTo("shop");
+        assertThat(appGiven(Map.of("LAMPLIGHTER_APP", "signup", "LAMPLIGHTER_BOX", "box-1")))
+                .isNull();
+    }
+
+    private @Nullable String appGiven(Map<String, String> variables) {
+        String[] args = {"hosts", "add", "a.example", "--bucket", "s3://fleet"};
+        return commandLine(variables, args)
+                .parseArgs(args)
+                .subcommand()
+                .subcommand()
+                .commandSpec()
+                .findOption("--app")
+                .getValue();
     }
 
     @Test

@@ -47,6 +47,21 @@ class CommandsIT {
     }
 
     @Test
+    void anExportToAFullDiskFails() throws Exception {
+        try (var cluster = Cluster.start(dir)) {
+            Path log = dir.resolve("export.log");
+            var launcher = new Launcher(
+                    dir, Map.of("LAMPLIGHTER_BUCKET", Cluster.BUCKET, "LAMPLIGHTER_ENDPOINT", cluster.endpoint()));
+
+            Process export =
+                    launcher.start(List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"), log, "hosts", "export");
+
+            assertThat(export.waitFor()).isOne();
+            assertThat(log).content().contains("the output is incomplete");
+        }
+    }
+
+    @Test
     void badInputChangesNothing() throws IOException {
         try (var cluster = Cluster.start(dir);
                 var storedObjects = cluster.storedObjects()) {

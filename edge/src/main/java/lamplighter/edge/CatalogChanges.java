@@ -2,6 +2,7 @@ package lamplighter.edge;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import lamplighter.edge.admin.Changes;
 import lamplighter.protocol.Context;
@@ -16,37 +17,45 @@ import lamplighter.protocol.operator.hosts.HostChanges;
 final class CatalogChanges implements Changes {
     private final Context context;
     private final HostChanges changes;
+    private final CatalogFollower follower;
     private final Runnable written;
 
     /** @param written runs after each change, so that this edge need not wait for its next poll */
-    CatalogChanges(Context context, Runnable written) {
+    CatalogChanges(Context context, CatalogFollower follower, Runnable written) {
+        this.follower = follower;
         this.context = context;
         this.changes = new HostChanges(context);
         this.written = written;
     }
 
-    void startUpkeep(CatalogFollower catalog) {
-        context.scheduler().execute(new CatalogMaintenance(context, catalog, changes)::start);
+    void startUpkeep() {
+        context.scheduler().execute(new CatalogMaintenance(context, follower, changes)::start);
         context.scheduler().execute(() -> FormatUpgrade.keepTrying(context));
     }
 
     @Override
-    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace) {
-        return run(catalog -> catalog.add(List.of(assignment), replace, Progress.NONE));
+    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace, BooleanSupplier awaited) {
+        return run(awaited, catalog -> catalog.add(List.of(assignment), replace, Progress.NONE));
     }
 
     @Override
-    public CompletableFuture<Integer> remove(String hostname) {
-        return run(catalog -> catalog.remove(List.of(hostname), Progress.NONE));
+    public CompletableFuture<Integer> remove(String hostname, BooleanSupplier awaited) {
+        return run(awaited, catalog -> catalog.remove(List.of(hostname), Progress.NONE));
     }
 
     @Override
-    public CompletableFuture<Integer> deleteApp(String app) {
-        return run(catalog -> catalog.deleteApp(app));
+    public CompletableFuture<Integer> deleteApp(String app, BooleanSupplier awaited) {
+        return run(awaited, catalog -> catalog.deleteApp(app));
     }
 
-    private <T> CompletableFuture<T> run(Function<HostChanges, CompletableFuture<T>> change) {
-        return CompletableFuture.completedFuture(changes)
+    @Override
+    public BooleanSupplier followed() {
+        long version = changes.version();
+        return () -> follower.version() >= version;
+    }
+
+    private <T> CompletableFuture<T> run(BooleanSupplier awaited, Function<HostChanges, CompletableFuture<T>> change) {
+        return CompletableFuture.completedFuture(changes.whileAwaited(awaited))
                 .thenComposeAsync(change, context.scheduler())
                 .whenComplete((_, _) -> written.run());
     }

@@ -56,7 +56,8 @@ final class Edge implements AutoCloseable {
         proxyLoops = EventLoops.create("proxy", options.threads());
         var proxy = new Proxy(control.router(), options.trusted(), options.heldRequests(), node.metrics());
         relay = Relay.toBoxes(proxyLoops, options.limits(), identity, proxy);
-        changes = new CatalogChanges(writer, () -> context.scheduler().execute(control.catalog()::refreshNow));
+        changes = new CatalogChanges(
+                writer, control.catalog(), () -> context.scheduler().execute(control.catalog()::refreshNow));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         api = new EdgeApi(admin, node.metrics(), profile, view, changes);
         var meters = new Meters(node.metrics(), "lamplighter_edge_");
@@ -70,7 +71,7 @@ final class Edge implements AutoCloseable {
     InetSocketAddress start(InetSocketAddress address) throws IOException {
         InetSocketAddress bound = relay.listen(address);
         node.context().scheduler().execute(control::start);
-        changes.startUpkeep(control.catalog());
+        changes.startUpkeep();
         return bound;
     }
 

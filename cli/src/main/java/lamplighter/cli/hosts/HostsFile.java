@@ -1,5 +1,7 @@
 package lamplighter.cli.hosts;
 
+import static lamplighter.cli.hosts.Layout.cell;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -7,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import lamplighter.protocol.catalog.AppName;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -18,12 +22,23 @@ import org.apache.commons.csv.CSVRecord;
  * optionally {@code app}. Whatever could be misread is a problem that names its line.
  */
 final class HostsFile {
+    private static final Pattern MARKED_LINE = Pattern.compile("^\\h*+#[^\r\n]*+", Pattern.MULTILINE);
+    private static final Pattern NUMBER_AFTER_MARK = Pattern.compile("#\\d");
+    private static final Pattern WORD_AFTER_MARK = Pattern.compile("#[^#\\h]");
+    private static final String REMARK_OR_ROW =
+            "it starts with # and has a hostname; put a space after the # if it is a remark, or else remove the #";
+
     private final List<Assignment> assignments = new ArrayList<>();
     private final Map<String, Seen> seen = new HashMap<>();
     private final List<String> problems = new ArrayList<>();
     private final Layout layout;
     private final int hostnameColumn;
     private final int appColumn;
+
+    private boolean hasPlainRows;
+
+    /** The first row that starts with a number such as #1, or 0. */
+    private long numberedLine;
 
     private record Seen(int index, long line) {}
 
@@ -34,7 +49,10 @@ final class HostsFile {
         appColumn = layout.appColumn();
         problems.addAll(layout.problems());
         if (problems.isEmpty()) {
-            readRows(text.substring(layout.bodyOffset()));
+            readRows(withoutQuotedRemarks(text.substring(layout.bodyOffset())));
+        }
+        if (numberedLine > 0 && hasPlainRows) {
+            problems.add("line " + numberedLine + ": " + REMARK_OR_ROW);
         }
     }
 
@@ -79,6 +97,7 @@ final class HostsFile {
         try (var parser = CSVParser.parse(body, Layout.format(layout.delimiter()))) {
             for (CSVRecord record : parser) {
                 try {
+                    checkNoRowIsQuoted(record);
                     readRow(Layout.cells(record), line);
                 } catch (IllegalArgumentException e) {
                     problems.add("line " + line + ": " + e.getMessage());
@@ -92,9 +111,9 @@ final class HostsFile {
 
     private void readRow(List<String> cells, long line) {
         if (cells.isEmpty()
-                || isRemark(cells)
                 || (line == 1 && cells.equals(List.of("sep=")))
-                || cells.equals(layout.header())) {
+                || cells.equals(layout.header())
+                || isRemark(cells, line)) {
             return;
         }
         if (layout.header().isEmpty() && cells.size() > 1) {
@@ -122,10 +141,55 @@ final class HostsFile {
         add(new Assignment(hostname, app.isEmpty() ? null : AppName.check(app)), line);
     }
 
-    /** A row number such as #1 in a first column does not make a row with a hostname a remark. */
-    private boolean isRemark(List<String> cells) {
-        return cells.getFirst().startsWith("#")
-                && (hostnameColumn == 0 || cell(cells, hostnameColumn).isEmpty());
+    /** A remark is free text, so its quotes must not reach the parser. */
+    private String withoutQuotedRemarks(String body) {
+        return MARKED_LINE.matcher(body).replaceAll(line -> {
+            String text = line.group();
+            boolean mayBeRow = !layout.split(text).isEmpty() || isNumbered(text.strip());
+            return mayBeRow ? Matcher.quoteReplacement(text) : "#";
+        });
+    }
+
+    /** Two stray quotes, such as ditto marks, make one cell of all that lies between them. */
+    private void checkNoRowIsQuoted(CSVRecord record) {
+        String delimiter = String.valueOf(layout.delimiter());
+        for (String cell : record) {
+            if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
+                cell.lines()
+                        .filter(part -> part.contains(delimiter))
+                        .flatMap(part -> layout.split(part).stream())
+                        .filter(Layout::isDottedHostname)
+                        .findFirst()
+                        .ifPresent(hostname -> {
+                            throw new IllegalArgumentException(
+                                    ("a quote here runs on over several lines, and takes in '%s';"
+                                                    + " remove the stray quotes, or put the cell on one line")
+                                            .formatted(hostname));
+                        });
+            }
+        }
+    }
+
+    /** Where the hostname is not the first column, a # may also belong to the first cell, as in the row number #1. */
+    private boolean isRemark(List<String> cells, long line) {
+        String first = cells.getFirst();
+        String hostname = cell(cells, hostnameColumn);
+        if (!first.startsWith("#")) {
+            hasPlainRows = true;
+            return false;
+        } else if (isNumbered(first) && !hostname.isEmpty()) {
+            numberedLine = numberedLine == 0 ? line : numberedLine;
+            return false;
+        } else if (hostnameColumn > 0
+                && WORD_AFTER_MARK.matcher(first).lookingAt()
+                && Layout.isDottedHostname(hostname)) {
+            throw new IllegalArgumentException(REMARK_OR_ROW);
+        }
+        return true;
+    }
+
+    private boolean isNumbered(String start) {
+        return hostnameColumn > 0 && NUMBER_AFTER_MARK.matcher(start).lookingAt();
     }
 
     private void add(Assignment assignment, long line) {
@@ -139,9 +203,5 @@ final class HostsFile {
             throw new IllegalArgumentException("%s is given to app %s here, but to app %s on line %d"
                     .formatted(assignment.hostname(), assignment.appOrDefault(), earlier.appOrDefault(), first.line()));
         }
-    }
-
-    private static String cell(List<String> cells, int column) {
-        return column >= 0 && column < cells.size() ? cells.get(column) : "";
     }
 }

@@ -40,10 +40,12 @@ record Layout(char delimiter, List<String> header, int bodyOffset, long bodyLine
                     .filter(candidate -> names(split(line, candidate)).contains(HOSTNAME))
                     .max(Comparator.comparingInt(
                             candidate -> split(line, candidate).size()));
-            if (delimiter.isPresent() && !line.startsWith("#")) {
-                List<String> header = split(line, delimiter.get());
+            List<String> header = delimiter.map(found -> split(line, found)).orElse(List.of());
+            // A spreadsheet's row numbers are headed with a bare #.
+            if (delimiter.isPresent()
+                    && (!line.startsWith("#") || header.getFirst().equals("#"))) {
                 char used = header.size() == 1 ? commonest(text) : delimiter.get();
-                return new Layout(used, header, lines.end(), above.size() + 2L, check(header, above));
+                return new Layout(used, header, lines.end(), above.size() + 2L, check(header, used, above));
             }
             above.add(line);
         }
@@ -69,6 +71,15 @@ record Layout(char delimiter, List<String> header, int bodyOffset, long bodyLine
         return cells;
     }
 
+    static String cell(List<String> cells, int column) {
+        return column >= 0 && column < cells.size() ? cells.get(column) : "";
+    }
+
+    /** Empty if the line is no row, since its quotes do not pair. */
+    List<String> split(String line) {
+        return split(line, delimiter);
+    }
+
     int hostnameColumn() {
         return Math.max(0, names(header).indexOf(HOSTNAME));
     }
@@ -84,13 +95,15 @@ record Layout(char delimiter, List<String> header, int bodyOffset, long bodyLine
                 .toList();
     }
 
-    private static List<String> check(List<String> header, List<String> above) {
+    private static List<String> check(List<String> header, char delimiter, List<String> above) {
         var problems = new ArrayList<String>();
         for (int i = 0; i < above.size(); i++) {
-            List<String> cells = split(above.get(i), commonest(above.get(i)));
-            if (!cells.isEmpty() && isDottedHostname(cells.getFirst())) {
+            String line = above.get(i);
+            String first = cell(split(line, commonest(line)), 0);
+            String named = cell(split(line, delimiter), names(header).indexOf(HOSTNAME));
+            if (!first.startsWith("#") && (isDottedHostname(first) || isDottedHostname(named))) {
                 problems.add("line %d: '%s' stands above the header on line %d; move it below, or remove it"
-                        .formatted(i + 1, cells.getFirst(), above.size() + 1));
+                        .formatted(i + 1, isDottedHostname(named) ? named : first, above.size() + 1));
             }
         }
         for (String column : List.of(HOSTNAME, APP)) {
@@ -101,7 +114,7 @@ record Layout(char delimiter, List<String> header, int bodyOffset, long bodyLine
         return problems;
     }
 
-    private static boolean isDottedHostname(String cell) {
+    static boolean isDottedHostname(String cell) {
         return cell.contains(".") && Hostname.ofRequest(cell.replace("*.", "")) != null;
     }
 

@@ -1,12 +1,18 @@
 package lamplighter.cli.hosts;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.catalog.SplitApp;
 import lamplighter.protocol.operator.status.AppReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -39,6 +45,18 @@ final class ShowAppCommand extends ReportingCommand {
             table.row("Removed", String.join(", ", removed));
         }
         table.row("State", state.isPresent() ? Words.count(state.getAsInt(), "byte") : "none");
+
+        if (!SplitApp.among(report.rows().stream()).isEmpty()) {
+            table.row("Split", SplitApp.complaint(app));
+            var slots = json.putObject("split");
+            report.rows().stream()
+                    .filter(Row::isLive)
+                    .collect(groupingBy(Row::slot, TreeMap::new, mapping(Row::hostname, toList())))
+                    .forEach((slot, names) -> {
+                        names.forEach(slots.putArray(slot.toString())::add);
+                        table.row("In slot " + slot, String.join(", ", names));
+                    });
+        }
 
         var ownership = new Ownership(report);
         report(ownership.addTo(json), ownership.addTo(table));

@@ -30,6 +30,11 @@ class HostsFileTest {
                 "sep=;\nHOST NAME;APP;;\nA.EXAMPLE.;shop;;\nb.example;;;\n",
                 " hostname , app \n a.example\u00a0, \"shop\" \nb.example , \n",
                 "note,app,hostname\n\"two\nlines\",shop,a.example\n,,b.example\n",
+                "#,hostname,app\n1,a.example,shop\n2,b.example,\n",
+                "hostname,app\n# From the old panel, \"legacy\" plan only, \"$1\na.example,shop\nb.example\n",
+                "customer,hostname,app\nAcme,a.example,shop\n# Bolt,c.example,c\n#no more, see below\nCog,b.example\n",
+                "# old,c.example,c\ncustomer,hostname,app\nAcme,a.example,shop\nCog,b.example\n",
+                "hostname,app,note\na.example,shop,\"see\n#12\"\nb.example\n",
                 "number,hostname,app\n#1,a.example,shop\n#2,b.example,\n",
                 "hostname,app\na.example,shop\n# a remark\nhostname,app\nb.example\na.example,shop\n"
             })
@@ -67,6 +72,11 @@ class HostsFileTest {
         assertProblem("Domains\na.example\n", "line 1: 'Domains' has no dot");
         assertProblem("hostname,app\na.example,x\nTotal,1\n", "line 3: 'Total' has no dot");
         assertProblem("a.example\nhostname\nb.example\n", "line 1: 'a.example' stands above the header");
+        assertProblem("acme,a.example,a\ncustomer,hostname,app\n", "line 1: 'a.example' stands above the header");
+        assertProblem("customer,hostname\nAcme,a.example\n#Bolt,b.example\n", "line 3: it starts with # and has");
+        assertProblem("number,hostname\n1,a.example\n#2,b.example\n", "line 3: it starts with # and has");
+        assertProblem("hostname,note\na.example,\"\nb.example,\"\n", "line 2: a quote here runs on");
+        assertProblem("note,hostname\n\",a.example\n\",b.example\n", "line 2: a quote here runs on");
         assertProblem("hostname,app,App\n", "line 1: two columns are named app");
         assertProblem("hostname,app\na.example,x,y\n", "line 2: it has more columns");
         assertProblem("hostname,app\n,shop\n", "line 2: the hostname is missing");

@@ -62,40 +62,45 @@ final class Writes {
     void put(Exchange exchange) {
         parse(exchange, request -> {
             var assignment = new Assignment(request.hostname(), request.body().app());
-            run(exchange, () -> changes.add(assignment, request.body().replace()), (added, failure) -> {
-                if (failure != null) {
-                    report(exchange, failure);
-                    return;
-                }
-                int status = added.added() > 0 ? 201 : 200;
-                if (request.maxWait() == null) {
-                    exchange.json(status, Map.of("hostname", request.hostname()));
-                    return;
-                }
-                await(
-                        exchange,
-                        deadline(request.maxWait()),
-                        () -> isServed(assignment),
-                        served -> exchange.json(
-                                served ? status : 202,
-                                Lookup.of(fleet, request.hostname()).fields()));
-            });
+            run(
+                    exchange,
+                    () -> changes.add(assignment, request.body().replace(), exchange::isOpen),
+                    (added, failure) -> {
+                        if (failure != null) {
+                            report(exchange, failure);
+                            return;
+                        }
+                        int status = added.added() > 0 ? 201 : 200;
+                        if (request.maxWait() == null) {
+                            exchange.json(status, Map.of("hostname", request.hostname()));
+                            return;
+                        }
+                        BooleanSupplier followed = changes.followed();
+                        await(
+                                exchange,
+                                deadline(request.maxWait()),
+                                () -> followed.getAsBoolean() && isServed(assignment),
+                                served -> exchange.json(
+                                        served ? status : 202,
+                                        Lookup.of(fleet, request.hostname()).fields()));
+                    });
         });
     }
 
     void delete(Exchange exchange) {
         parse(
                 exchange,
-                request -> run(exchange, () -> changes.remove(request.hostname()), (_, failure) -> {
+                request -> run(exchange, () -> changes.remove(request.hostname(), exchange::isOpen), (_, failure) -> {
                     if (failure != null && !isNotFound(failure)) {
                         report(exchange, failure);
                         return;
                     }
                     Duration maxWait = request.maxWait();
+                    BooleanSupplier followed = changes.followed();
                     await(
                             exchange,
                             deadline(maxWait == null ? Duration.ZERO : maxWait),
-                            () -> maxWait == null || ownRow(request.hostname()) == null,
+                            () -> maxWait == null || (followed.getAsBoolean() && ownRow(request.hostname()) == null),
                             gone -> exchange.json(gone ? 200 : 202, Map.of("hostname", request.hostname())));
                 }));
     }
@@ -108,7 +113,7 @@ final class Writes {
             exchange.error(400, String.valueOf(e.getMessage()));
             return;
         }
-        run(exchange, () -> changes.deleteApp(app), (_, failure) -> {
+        run(exchange, () -> changes.deleteApp(app, exchange::isOpen), (_, failure) -> {
             if (failure != null && !isNotFound(failure)) {
                 report(exchange, failure);
             } else {

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -39,6 +40,8 @@ class EdgeApiTest implements Changes {
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+    private volatile boolean behind;
+
     EdgeApiTest() throws IOException {
         fleet.add("shop.example", "shop", 0);
         fleet.add("*.blog.example", "blog", 1);
@@ -52,21 +55,26 @@ class EdgeApiTest implements Changes {
     }
 
     @Override
-    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace) {
+    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace, BooleanSupplier awaited) {
         written.add(assignment.hostname() + " " + assignment.app() + " " + replace);
         return completedFuture(new HostChanges.Added(1, 0, 0));
     }
 
     @Override
-    public CompletableFuture<Integer> remove(String hostname) {
+    public CompletableFuture<Integer> remove(String hostname, BooleanSupplier awaited) {
         written.add("-" + hostname);
         return completedFuture(1);
     }
 
     @Override
-    public CompletableFuture<Integer> deleteApp(String app) {
+    public CompletableFuture<Integer> deleteApp(String app, BooleanSupplier awaited) {
         written.add("-app " + app);
         return completedFuture(1);
+    }
+
+    @Override
+    public BooleanSupplier followed() {
+        return () -> !behind;
     }
 
     private CompletableFuture<HttpResponse<String>> send(String method, String path, String body) {
@@ -139,6 +147,20 @@ class EdgeApiTest implements Changes {
         assertThat(send("DELETE", "/v1/apps/-x", "").join().statusCode()).isEqualTo(400);
         assertThat(send("DELETE", "/v1/apps/Shop", "").join().statusCode()).isEqualTo(200);
         assertThat(written).containsExactly("-app Shop");
+    }
+
+    @Test
+    void aViewFromBeforeTheChangeSatisfiesNoWait() {
+        behind = true;
+
+        assertThat(send("PUT", "/v1/hostnames/shop.example?wait=100ms", "")
+                        .join()
+                        .statusCode())
+                .isEqualTo(202);
+        assertThat(send("DELETE", "/v1/hostnames/new.example?wait=100ms", "")
+                        .join()
+                        .statusCode())
+                .isEqualTo(202);
     }
 
     @Test

@@ -138,7 +138,9 @@ public final class Hostname {
             String star = isWildcard(text) ? WILDCARD : "";
             var info = new IDNA.Info();
             var ascii = UTS46.nameToASCII(text.substring(star.length()), new StringBuilder(), info);
-            return info.hasErrors() ? null : star + ascii;
+            // Browsers do not mind the hyphens in a label such as pr--12, and neither does the ASCII spelling.
+            boolean valid = info.getErrors().stream().allMatch(error -> error == IDNA.Error.HYPHEN_3_4);
+            return valid ? star + ascii : null;
         }
     }
 }

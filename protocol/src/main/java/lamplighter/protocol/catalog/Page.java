@@ -22,19 +22,21 @@ import org.jspecify.annotations.Nullable;
  * that text, with a hash index over it, so a million rows cost about 50 MB and no objects.
  */
 public final class Page {
-    /** A page of ten million hostnames is about 2 MB. A body that unpacks to more than this is corrupt. */
-    private static final int MAX_BYTES = 64 << 20;
+    /** Far more than {@link PageRoom} allows, since releases up to 0.4.0 wrote pages of any size. */
+    private static final int MAX_BYTES = 1 << 30;
 
     private static final int BUFFER_BYTES = 16 << 10;
 
     private final PageRef ref;
     private final String text;
+    private final int storedBytes;
 
     /** Where each row starts, by the hash of its hostname, with linear probing. No row starts at 0, which is free. */
     private final int[] index;
 
-    private Page(PageRef ref, String text) {
+    private Page(PageRef ref, String text, int storedBytes) {
         this.ref = ref;
+        this.storedBytes = storedBytes;
         this.text = text;
         int[] starts = starts().toArray();
         index = new int[2 * starts.length + 1];
@@ -86,7 +88,7 @@ public final class Page {
             if (gzip.read() >= 0 || !text.startsWith(ref.key() + '\n') || !text.endsWith("\n")) {
                 throw new CatalogDamage(ref.key() + " is corrupt: it holds something else");
             }
-            return new Page(ref, text);
+            return new Page(ref, text, body.length);
         } catch (IOException | IndexOutOfBoundsException e) {
             throw new CatalogDamage(ref.key() + " is corrupt: " + e.getMessage());
         }
@@ -94,6 +96,14 @@ public final class Page {
 
     public PageRef ref() {
         return ref;
+    }
+
+    int textBytes() {
+        return text.length();
+    }
+
+    int storedBytes() {
+        return storedBytes;
     }
 
     public Stream<Row> rows() {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ public final class Revision {
 
     /**
      * @param changed at most one row per key, each of the next version
-     * @param dropped tombstones to forget, of other keys than those
+     * @param dropped tombstones to forget, of other keys than those, or else of other slots
      * @param hurried folds nothing unless it must, to be quick enough to win against other writers
      */
     public Revision(
@@ -71,12 +72,11 @@ public final class Revision {
         for (Row row : dropped) {
             for (int number : PageRef.of(row)) {
                 pages.put(number, new PageRef(number, version, write));
-                changedByFoldedPage
-                        .computeIfAbsent(number, _ -> new ArrayList<>())
-                        .add(row);
+                changedByFoldedPage.putIfAbsent(number, new ArrayList<>());
             }
         }
-        for (Row row : changed) {
+        // The changed come first, and so win in the pages that have a dropped row of the same key.
+        for (Row row : Stream.concat(changed.stream(), dropped.stream()).toList()) {
             for (int number : PageRef.of(row)) {
                 List<Row> rows = changedByFoldedPage.get(number);
                 if (rows != null) {

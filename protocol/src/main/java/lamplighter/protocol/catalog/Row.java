@@ -3,6 +3,8 @@ package lamplighter.protocol.catalog;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * has been, until they are collected.
  *
  * @param slot the app's slot, for ever
- * @param floor the hostname is served only at generations above this
+ * @param floor the hostname is served only at generations above this; or {@link #NEVER_LIVE}
  * @param version the catalog version that wrote this row
  * @param movingTo on a tombstone: the app that gets the hostname once this slot is fenced. It counts only while the
- *     hostname has no live row. If it is the row's own app, the hostname is arriving from a wildcard or is one.
+ *     hostname has no live row. If it is the row's own app, the hostname is arriving, and no other row had it.
  */
 public record Row(
         String hostname,
@@ -27,6 +29,9 @@ public record Row(
     /** The order of rows in a page. Two rows compare equal when they have the same key. */
     public static final Comparator<Row> BY_KEY =
             Comparator.comparing(Row::hostname).thenComparing(Row::app);
+
+    /** The floor of a tombstone that only makes ready for a hostname, and whose slot therefore needs no fence. */
+    public static final long NEVER_LIVE = -1;
 
     private static final String SAME_AS_HOSTNAME = "=";
 
@@ -43,6 +48,50 @@ public record Row(
 
     public Row(String hostname, String app, int slot, long floor, Status status, long version) {
         this(hostname, app, slot, floor, status, version, null);
+    }
+
+    /** Among one hostname's rows: the live one, or else the moving one. */
+    public static @Nullable Row current(List<Row> rows) {
+        Row moving = null;
+        for (Row row : rows) {
+            if (row.isLive()) {
+                return row;
+            } else if (moving == null && row.isMoving()) {
+                moving = row;
+            }
+        }
+        return moving;
+    }
+
+    /** Among one hostname's rows. */
+    public static @Nullable Row ofApp(List<Row> rows, String app) {
+        for (Row row : rows) {
+            if (row.app.equals(app)) {
+                return row;
+            }
+        }
+        return null;
+    }
+
+    /** For a live or moving row: the app that has the hostname, or that it is going to. */
+    public String holder() {
+        return isLive() || movingTo == null ? app : movingTo;
+    }
+
+    /**
+     * Whether this move is a removal, at whose end the hostname falls to a wildcard. It names the app that had the
+     * wildcard. So may any other move, but that one also writes a tombstone in that app, with the same version.
+     */
+    public boolean isLeaving(Function<String, List<Row>> rowsOfHostname) {
+        String name = isLive() || movingTo == null || isArriving() ? null : Hostname.wildcardOver(hostname);
+        if (name == null) {
+            return false;
+        }
+        Row wildcard = ofApp(rowsOfHostname.apply(name), holder());
+        Row ready = ofApp(rowsOfHostname.apply(hostname), holder());
+        return wildcard != null
+                && (wildcard.isLive() || wildcard.version >= version)
+                && (ready == null || ready.version != version);
     }
 
     public boolean isMoving() {

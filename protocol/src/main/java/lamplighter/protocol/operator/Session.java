@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +25,9 @@ import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.roster.RosterHistory;
 import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator's actions share while they run: a context that can give up within the budget, the roster and the catalog. */
 public final class Session {
@@ -38,6 +41,7 @@ public final class Session {
     private final SpareCopy<CatalogHead> headCopy;
     private final SpareCopy<RosterChoices> choicesCopy;
     private final List<CompletableFuture<?>> running = new ArrayList<>();
+    private @Nullable Roster firstRoster;
 
     public Session(Context outer) {
         deadline = new CommandDeadline(outer, this::fail);
@@ -113,10 +117,33 @@ public final class Session {
         return choicesCopy;
     }
 
-    /** As {@link #amendRoster}, for a change to the {@link RosterChoices}. */
+    /**
+     * As {@link #amendRoster}, for a change to the {@link RosterChoices}, which a later one may reverse. It is not written
+     * again if it has held at any time since this session first read the roster, by our write or by a repeat of the command.
+     */
     public CompletableFuture<Void> amendChoices(Function<Roster, Optional<Change>> wanted) {
         var _ = choicesCopy.read();
-        return amendRoster(wanted).thenCompose(_ -> choicesCopy.save(RosterChoices.of(rosters.roster())));
+        return amendRoster(roster -> wanted.apply(roster).map(change -> {
+                    checkNeverHeld(wanted);
+                    return change;
+                }))
+                .thenCompose(_ -> choicesCopy.save(RosterChoices.of(rosters.roster())));
+    }
+
+    private void checkNeverHeld(Function<Roster, Optional<Change>> wanted) {
+        boolean held = RosterHistory.everHeld(
+                        requireNonNull(firstRoster),
+                        requireNonNull(rosters.head()),
+                        roster -> wanted.apply(roster).isEmpty())
+                .orElseThrow(() -> new OperatorException(
+                        OperatorException.Kind.UNAVAILABLE,
+                        "this was held up for too long to tell whether its change was made and has since been reversed;"
+                                + " look, and try again if it is still wanted"));
+        if (held) {
+            throw new OperatorException(
+                    OperatorException.Kind.CONFLICT,
+                    "the change was made, but somebody has reversed it since, and it is left at that");
+        }
     }
 
     /** Reads the roster afresh. Fails if the bucket has no cluster, a newer format, or damage. */
@@ -173,6 +200,7 @@ public final class Session {
         if (damage != null) {
             throw new OperatorException(OperatorException.Kind.UNUSABLE, damage);
         }
+        firstRoster = requireNonNullElse(firstRoster, rosters.roster());
         return rosters.roster();
     }
 

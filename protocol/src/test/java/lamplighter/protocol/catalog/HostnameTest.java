@@ -27,6 +27,7 @@ class HostnameTest {
         "bu\u0308cher.example, xn--bcher-kva.example",
         "BÜCHER。example。, xn--bcher-kva.example",
         "XN--BCHER-KVA.example, xn--bcher-kva.example",
+        "pr--12.bücher.example, pr--12.xn--bcher-kva.example",
         "faß.de, xn--fa-hia.de",
         "ｓｈｏｐ.example, shop.example",
         "*.Bücher.example, *.xn--bcher-kva.example",

@@ -3,6 +3,7 @@ package lamplighter.protocol.operator.hosts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,185 +11,167 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.catalog.SplitApp;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds hostnames, all in one commit or none of them.
+ * Adds hostnames. One commit decides for all of them, and nothing is refused or decided after it.
  *
- * <p>A hostname with a past takes more rounds (rule 10). It is first taken from its old app; then each slot where it
- * has been is fenced, which yields the last generation that it had; then it goes live above that generation, provided
- * its tombstones are still the ones that were fenced. Each round starts from the stored state, so an addition that was
- * interrupted can simply be repeated.
- *
- * <p>The tombstone of a hostname that is taken names the app that it is going to. So edges hold its requests meanwhile,
- * and anybody can finish the move.
- *
- * <p>An exact name's past includes that of the wildcard over it, and a wildcard's includes the removed names beneath it.
- * A name that a live wildcard serves has no row to take, so it is held by a tombstone in the app that it is going to.
+ * <p>In that commit a hostname without a past goes live. Any other gets a tombstone that names the app that it is going
+ * to, so edges hold its requests, and anybody can finish the move as {@link Arrivals} does.
  */
 final class Addition {
+    private final Context context;
     private final CatalogWriter writer;
     private final List<Assignment> assignments;
-    private final Mode mode;
+    private final boolean replace;
     private final Progress progress;
+    private final FirstRead firstRead;
     private final Set<String> names = new HashSet<>();
-    private final Set<String> moved = new HashSet<>();
-    private final Fences fences;
 
-    /** How many assignments were due when some began to arrive. An edge may finish those for us. */
-    private int begun;
-
-    enum Mode {
-        ADD,
-        /** A hostname may be taken from another app. */
-        REPLACE,
-        /** Only for hostnames that are still moving to the app given. */
-        FINISH
-    }
+    /** The assignments that were true at the first read. Whatever has become of them since is left alone. */
+    private final BitSet alreadyTrue = new BitSet();
 
     /**
-     * Either the tombstones that must be fenced first, or none and the result.
-     *
-     * @param unserved tombstones that this round made for arrivals
+     * @param leaving removals that must end first; if there are any, nothing was decided
+     * @param moving the hostnames that are not live yet
      */
-    private record Round(Set<Row> unfenced, List<String> taken, List<Row> unserved, int added) {}
+    private record Decision(List<String> leaving, List<Assignment> moving, HostChanges.Added result) {}
 
-    Addition(Context context, CatalogWriter writer, List<Assignment> assignments, Mode mode, Progress progress) {
+    Addition(
+            Context context,
+            CatalogWriter writer,
+            List<Assignment> assignments,
+            boolean replace,
+            FirstRead firstRead,
+            Progress progress) {
+        this.context = context;
         this.writer = writer;
         this.assignments = assignments;
-        this.mode = mode;
+        this.replace = replace;
+        this.firstRead = firstRead;
         this.progress = progress;
-        fences = new Fences(context, progress);
-        for (Assignment assignment : assignments) {
-            CatalogDraft.include(names, assignment.hostname());
-            names.add(assignment.appOrDefault());
-            if (Hostname.isWildcard(assignment.hostname())) {
-                names.add(CatalogDraft.beneath(assignment.hostname()));
-            }
-        }
-    }
-
-    /** Finishes the moves that these tombstones name, unless they have ended. */
-    static Addition finishing(Context context, CatalogWriter writer, List<Row> moving) {
-        List<Assignment> moves = moving.stream()
-                .map(row -> new Assignment(row.hostname(), row.movingTo()))
-                .toList();
-        return new Addition(context, writer, moves, Mode.FINISH, Progress.NONE);
+        assignments.forEach(assignment -> CatalogDraft.include(names, assignment));
     }
 
     CompletableFuture<HostChanges.Added> run() {
-        return writer.edit(names, progress, this::round).thenCompose(round -> {
-            moved.addAll(round.taken());
-            round.unserved().forEach(fences::waive);
-            begun = Math.max(begun, round.unserved().isEmpty() ? 0 : round.added());
-            return round.unfenced().isEmpty()
-                    ? completedFuture(result(Math.max(begun, round.added()), moved.size()))
-                    : fences.fence(fences.lacking(List.copyOf(round.unfenced())))
-                            .thenCompose(_ -> run());
+        return writer.edit(names, progress, this::decide).thenCompose(decision -> {
+            if (!decision.leaving().isEmpty()) {
+                return Removal.finish(context, writer, decision.leaving()).thenCompose(_ -> run());
+            }
+            return decision.moving().isEmpty()
+                    ? completedFuture(decision.result())
+                    : new Arrivals(context, writer, decision.moving(), progress)
+                            .finish()
+                            .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unfinished(failure)))
+                            .thenApply(_ -> decision.result());
         });
     }
 
-    /** What {@link #run} would do, or the refusal that it would meet. */
+    /** What {@link #run} would do, or the refusal that it would meet. Needs a writer that only rehearses. */
     CompletableFuture<HostChanges.Added> preview() {
-        return writer.inspect(names, progress, draft -> {
-            List<Assignment> due = due(draft);
-            return result(due.size(), (int)
-                    due.stream().filter(a -> draft.live(a.hostname()) != null).count());
-        });
+        return writer.edit(names, progress, this::decide).thenApply(Decision::result);
     }
 
-    private HostChanges.Added result(int written, int taken) {
-        int moves = Math.min(written, taken); // A rival may have finished a move that we began.
-        return new HostChanges.Added(written - moves, moves, assignments.size() - written);
+    private static Throwable unfinished(Throwable failure) {
+        return Futures.cause(failure) instanceof OperatorException cause
+                ? new OperatorException(
+                        cause.kind() == OperatorException.Kind.UNUSABLE
+                                ? OperatorException.Kind.UNUSABLE
+                                : OperatorException.Kind.UNAVAILABLE,
+                        "the change is made, but some of its hostnames are not served until an edge finishes their"
+                                + " move, or you repeat it: " + cause.getMessage())
+                : failure;
     }
 
-    private Round round(CatalogDraft draft) {
-        List<Assignment> due = due(draft);
-        Map<String, List<Row>> beneath =
-                due.stream().anyMatch(a -> Hostname.isWildcard(a.hostname())) ? draft.removedByWildcard() : Map.of();
-        var round = new Round(new HashSet<>(), new ArrayList<>(), new ArrayList<>(), due.size());
+    private Decision decide(CatalogDraft draft) {
+        fixTargets(draft);
+        firstRead.checkAwaited();
+        var moving = new ArrayList<Assignment>();
+        List<Assignment> due = due(draft, moving);
+        var leaving = new ArrayList<String>();
+        Map<String, List<Row>> beneath = draft.removedByWildcard();
+        var atOnce = new BitSet();
         long[] floors = new long[due.size()];
+        int taken = 0;
         for (int i = 0; i < floors.length; i++) {
+            String hostname = due.get(i).hostname();
+            if (holder(draft, hostname) != null) {
+                taken++;
+            } else if (draft.moving(hostname) != null) {
+                leaving.add(hostname);
+            }
+            atOnce.set(i, !beneath.containsKey(hostname) && needsNoFence(draft, due.get(i)));
+            floors[i] = draft.floorOver(hostname);
+        }
+        for (int i = 0; i < floors.length && leaving.isEmpty(); i++) {
             Assignment assignment = due.get(i);
-            List<Row> covered = beneath.getOrDefault(assignment.hostname(), List.of());
-            if (covered.isEmpty() && !draft.knows(assignment.hostname())) {
-                continue; // Most of a large import has no past.
-            }
-            take(draft, assignment, covered, round);
-            List<Row> past = past(draft, assignment, covered);
-            round.unfenced().addAll(fences.lacking(past));
-            if (round.unfenced().isEmpty()) {
-                Row wildcard = draft.wildcardOver(assignment.hostname());
-                floors[i] = Math.max(fences.floor(past), wildcard == null ? 0 : wildcard.floor());
+            if (atOnce.get(i)) {
+                draft.add(assignment.hostname(), assignment.appOrDefault(), floors[i]);
+            } else {
+                draft.beginMove(assignment.hostname(), assignment.appOrDefault());
+                moving.add(assignment);
             }
         }
-        for (int i = 0; i < floors.length && round.unfenced().isEmpty(); i++) {
-            draft.add(due.get(i).hostname(), due.get(i).appOrDefault(), floors[i]);
-        }
-        return round;
+        return new Decision(
+                leaving, moving, new HostChanges.Added(due.size() - taken, taken, assignments.size() - due.size()));
     }
 
-    /** Ends whatever would go on adding to the hostname's past while that is fenced. */
-    private void take(CatalogDraft draft, Assignment assignment, List<Row> covered, Round round) {
-        Row row = draft.current(assignment.hostname());
-        if (row != null && row.isLive()) {
-            draft.beginMove(row, assignment.appOrDefault());
-            round.taken().add(assignment.hostname());
-        } else if (row == null
-                && (rivalWildcard(draft, assignment) != null
-                        || !fences.lacking(covered).isEmpty())) {
-            Row unserved = draft.beginArrival(assignment.hostname(), assignment.appOrDefault());
-            if (unserved != null) {
-                round.unserved().add(unserved);
+    private void fixTargets(CatalogDraft draft) {
+        if (!firstRead.isFixed()) {
+            firstRead.fix(draft, assignments.stream().map(Assignment::hostname).toList());
+            for (int i = 0; i < assignments.size(); i++) {
+                Row row = firstRead.current(assignments.get(i).hostname());
+                alreadyTrue.set(
+                        i, row != null && !draft.wasLeaving(row) && satisfies(assignments.get(i), row.holder()));
             }
         }
     }
 
-    /** A tombstone for each place where a request for the hostname may have been served. */
-    private static List<Row> past(CatalogDraft draft, Assignment assignment, List<Row> covered) {
-        var past = new ArrayList<>(draft.rowsOf(assignment.hostname()));
-        past.addAll(covered);
-        Row held = draft.moving(assignment.hostname());
-        String wildcard = Hostname.wildcardOver(assignment.hostname());
-        if (wildcard == null || (held != null && !held.isArriving())) {
-            return past; // It comes from an exact row, whose floor allows for the wildcard.
-        }
-        Row rival = rivalWildcard(draft, assignment);
-        if (rival != null && held != null) {
-            past.add(new Row(wildcard, rival.app(), rival.slot(), 0, Row.Status.REMOVED, held.version()));
-        } else if (draft.live(wildcard) == null) {
-            past.addAll(draft.rowsOf(wildcard));
-        }
-        return past;
+    /** Whether no request for the hostname can have reached another app, and no deletion can be purging this one. */
+    private static boolean needsNoFence(CatalogDraft draft, Assignment assignment) {
+        String name = Hostname.wildcardOver(assignment.hostname());
+        Row wildcard = name == null ? null : draft.live(name);
+        return draft.rowsOf(assignment.hostname()).isEmpty()
+                && !draft.wasWithoutHostname(assignment.appOrDefault())
+                && (wildcard != null
+                        ? wildcard.app().equals(assignment.appOrDefault())
+                        : name == null || draft.rowsOf(name).isEmpty());
     }
 
-    /** The live wildcard that would give the hostname to another app. */
-    private static @Nullable Row rivalWildcard(CatalogDraft draft, Assignment assignment) {
-        Row wildcard = draft.wildcardOver(assignment.hostname());
-        return wildcard != null && wildcard.isLive() && !wildcard.app().equals(assignment.appOrDefault())
-                ? wildcard
-                : null;
+    /** The app that has the hostname or is getting it. */
+    private static @Nullable String holder(CatalogDraft draft, String hostname) {
+        Row row = draft.current(hostname);
+        return row == null || draft.isLeaving(row) ? null : row.holder();
     }
 
-    /** The assignments that are not yet true. Throws if any of them may not be made. */
-    private List<Assignment> due(CatalogDraft draft) {
+    private static boolean satisfies(Assignment assignment, @Nullable String holder) {
+        return holder != null && (assignment.app() == null || holder.equals(assignment.app()));
+    }
+
+    /**
+     * The assignments that are not yet true. Throws if any of them may not be made.
+     *
+     * @param moving gets those that are true, but not live yet
+     */
+    private List<Assignment> due(CatalogDraft draft, List<Assignment> moving) {
         var due = new LinkedHashMap<String, Assignment>();
         var invalid = new ArrayList<OperatorException.Problem>();
         var conflicts = new ArrayList<OperatorException.Problem>();
-        for (Assignment assignment : assignments) {
+        for (int i = 0; i < assignments.size(); i++) {
+            Assignment assignment = assignments.get(i);
             String hostname = assignment.hostname();
-            Row live = draft.live(hostname);
-            Row moving = draft.moving(hostname);
-            String holder = live != null ? live.app() : moving != null ? moving.movingTo() : null;
-            boolean anyAppWillDo = assignment.app() == null && mode == Mode.ADD;
-            boolean held = holder != null && (anyAppWillDo || holder.equals(assignment.appOrDefault()));
-            if (held && live == null) {
-                due.putIfAbsent(hostname, new Assignment(hostname, holder));
-            } else if (!held && mode != Mode.FINISH) {
+            String holder = holder(draft, hostname);
+            if (satisfies(assignment, holder)) {
+                if (draft.live(hostname) == null) {
+                    moving.add(new Assignment(hostname, holder));
+                }
+            } else if (!alreadyTrue.get(i)) {
                 String fault = holder == null ? fault(assignment) : null;
                 String conflict = conflict(assignment, holder, due.putIfAbsent(hostname, assignment), draft);
                 if (fault != null) {
@@ -228,14 +211,25 @@ final class Addition {
         if (twin != null && !twin.appOrDefault().equals(app)) {
             return "%s is given to both %s and %s".formatted(hostname, twin.appOrDefault(), app);
         }
-        if (holder != null && mode != Mode.REPLACE) {
+        if (holder != null && !replace) {
             return "%s belongs to app %s; use --replace to give it to %s".formatted(hostname, holder, app);
         }
-        if (assignment.app() == null && draft.isDormant(app)) {
-            return ("app %s has no hostname, but keeps its state; name it with --app to bring it back,"
-                            + " or run 'lamplighter apps delete %s' to start afresh")
-                    .formatted(app, app);
+        for (Row row : draft.rowsOf(hostname)) {
+            FirstRead.Age age = firstRead.age(draft, row);
+            if (age == FirstRead.Age.UNCLEAR) {
+                throw FirstRead.unclear(hostname);
+            } else if (age == FirstRead.Age.LATER) {
+                return "%s was given to app %s while this ran, and is left as it is".formatted(hostname, row.app());
+            }
         }
-        return null;
+        if (assignment.app() == null && draft.exists(app)) {
+            return draft.hasHostname(app)
+                    ? "app %s exists, and has other hostnames; name it with --app to add %s to it, or name a new app"
+                            .formatted(app, hostname)
+                    : ("app %s has no hostname, but keeps its state; name it with --app to bring it back,"
+                                    + " or run 'lamplighter apps delete %s' to start afresh")
+                            .formatted(app, app);
+        }
+        return draft.isSplit(app) ? SplitApp.complaint(app) : null;
     }
 }

@@ -20,46 +20,149 @@ import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.ownership.Binding;
 
 /**
- * Deletes an app: its hostnames, then its state, and only then the mark that guards its name.
+ * Deletes the app that the {@link FirstRead} found: its hostnames and every move into or out of it, then its state, and
+ * only then the mark that guards its name.
  *
  * <p>Until the last step the rows are merely removed, so after an interruption nobody gets the old state without asking
- * for it by name, and the deletion can be repeated.
+ * for it by name, and the deletion can be repeated. Once the name has been given another hostname, it does nothing more.
  */
-record AppDeletion(Context context, CatalogWriter writer, String app) {
-    /** Completes with the number of hostnames that were taken from the app. */
-    CompletableFuture<Integer> run() {
-        return run(0);
+final class AppDeletion {
+    private final Context context;
+    private final CatalogWriter writer;
+    private final String app;
+    private final FirstRead firstRead;
+    private final Removal removal;
+
+    /** The app's rows at the first read, but for those of earlier deletions. */
+    private List<Row> found = List.of();
+
+    private boolean known;
+
+    /**
+     * The app's rows that are not yet marked deleted.
+     *
+     * @param age {@code KNOWN} only if all of them are, and no hostname is on its way in
+     * @param moving those whose hostnames are on their way out
+     */
+    private record Rest(List<Row> rows, FirstRead.Age age, List<Row> moving) {}
+
+    AppDeletion(Context context, CatalogWriter writer, String app, FirstRead firstRead) {
+        this.context = context;
+        this.writer = writer;
+        this.app = app;
+        this.firstRead = firstRead;
+        removal = new Removal(context, writer, firstRead, Progress.NONE);
     }
 
-    private CompletableFuture<Integer> run(int taken) {
-        return writer.edit(List.of(app), Progress.NONE, draft -> draft.rowsOfApp(app))
-                .thenCompose(all -> {
-                    if (all.isEmpty() && taken == 0) {
-                        throw new OperatorException(OperatorException.Kind.NOT_FOUND, "there is no app " + app);
+    /** Completes with the number of hostnames that were taken from the app. */
+    CompletableFuture<Integer> run() {
+        return writer.edit(List.of(app), Progress.NONE, this::begin)
+                .thenCompose(removal::carryOn)
+                .thenCompose(_ -> found.isEmpty() ? Futures.done() : settle(List.of()))
+                .thenApply(_ -> removal.taken());
+    }
+
+    private Removal.Round begin(CatalogDraft draft) {
+        if (!firstRead.isFixed()) {
+            List<Row> rows = draft.storedRowsOfApp(app);
+            known = !rows.isEmpty();
+            found = undeleted(rows);
+            firstRead.fix(draft, found.stream().map(Row::hostname).toList());
+        }
+        if (!known) {
+            throw new OperatorException(OperatorException.Kind.NOT_FOUND, "there is no app " + app);
+        }
+        return removal.round(
+                draft, found.stream().map(Row::hostname).filter(this::wasOurs).toList());
+    }
+
+    private boolean wasOurs(String hostname) {
+        Row row = firstRead.current(hostname);
+        return row != null && row.holder().equals(app);
+    }
+
+    private CompletableFuture<Void> settle(List<Row> purged) {
+        return writer.edit(List.of(app), Progress.NONE, draft -> markIfPurged(draft, purged))
+                .thenCompose(rest -> {
+                    if (rest.rows().isEmpty()) {
+                        return Futures.done();
+                    } else if (rest.age() != FirstRead.Age.KNOWN) {
+                        return Session.once(context, session -> checkPurged(session, rest.age()));
+                    } else if (!rest.moving().isEmpty()) {
+                        return HostChanges.finishMoves(context, writer, rest.moving())
+                                .thenCompose(_ -> settle(List.of()));
                     }
-                    List<String> live =
-                            all.stream().filter(Row::isLive).map(Row::hostname).toList();
-                    if (!live.isEmpty()) {
-                        return new Removal(context, writer, live, app, Progress.NONE)
-                                .run()
-                                .thenCompose(more -> run(taken + more));
-                    }
-                    List<Row> rows = undeleted(all);
-                    return rows.isEmpty()
-                            ? completedFuture(taken)
-                            : Session.once(context, session -> purge(session, rows))
-                                    .thenCompose(_ -> writer.edit(
-                                            List.of(app), Progress.NONE, draft -> finish(draft, rows, taken)));
+                    return Session.once(context, session -> purge(session, rest.rows()))
+                            .thenCompose(done -> settle(done ? rest.rows() : List.of()));
                 });
     }
 
+    private Rest markIfPurged(CatalogDraft draft, List<Row> purged) {
+        List<Row> rows = undeleted(draft.rowsOfApp(app));
+        if (Set.copyOf(rows).equals(Set.copyOf(purged))) {
+            rows.forEach(row -> draft.mark(row, Row.Status.DELETED));
+            return new Rest(List.of(), FirstRead.Age.KNOWN, List.of());
+        }
+        draft.need(CatalogDraft.withWildcards(rows.stream().map(Row::hostname).toList()));
+        return new Rest(
+                rows,
+                rows.stream()
+                        .map(row -> age(draft, row))
+                        .filter(age -> age != FirstRead.Age.KNOWN)
+                        .sorted()
+                        .findFirst()
+                        .orElse(FirstRead.Age.KNOWN),
+                rows.stream()
+                        .filter(row -> row.equals(draft.moving(row.hostname())))
+                        .toList());
+    }
+
+    private FirstRead.Age age(CatalogDraft draft, Row row) {
+        Row current = draft.current(row.hostname());
+        if (current != null && current.holder().equals(app) && !draft.isLeaving(current)) {
+            return FirstRead.Age.LATER;
+        }
+        return removal.ended(row) ? FirstRead.Age.KNOWN : firstRead.age(draft, row);
+    }
+
+    /** An app of this name has a later hostname. It is another app if a rival deletion has purged the one that we found. */
+    private CompletableFuture<Void> checkPurged(Session session, FirstRead.Age age) {
+        long version = newest(found);
+        return session.each(
+                slotsOf(found),
+                "",
+                Progress.NONE,
+                slot -> new Slots(session, Progress.NONE).read(slot).thenAccept(stored -> {
+                    Binding.Order order = stored.binding().order();
+                    if (stored.binding().purged().getOrDefault(app, -1L) >= version
+                            || (order != null && order.purge().getOrDefault(app, -1L) >= version)) {
+                        return;
+                    }
+                    throw age == FirstRead.Age.UNCLEAR
+                            ? FirstRead.unclear("app " + app)
+                            : new OperatorException(
+                                    OperatorException.Kind.CONFLICT,
+                                    ("app %s was given a hostname while it was being deleted, so it keeps that and its"
+                                                    + " state, and has lost its earlier hostnames; see 'lamplighter apps show %s'")
+                                            .formatted(app, app));
+                }));
+    }
+
+    /** Completes with whether the state is gone; if not, the rows have changed. An app that is split has several slots. */
+    private CompletableFuture<Boolean> purge(Session session, List<Row> rows) {
+        CompletableFuture<Boolean> all = completedFuture(true);
+        for (int slot : slotsOf(rows)) {
+            all = all.thenCompose(soFar -> soFar ? purge(session, rows, slot) : completedFuture(false));
+        }
+        return all;
+    }
+
     /**
-     * Reads the binding before checking the catalog, and writes on that version. So a deletion that was paused here
-     * cannot purge what a later app of the same name has committed.
+     * Reads the binding before checking the catalog, and writes on that version. An app without a hostname gets one only
+     * after a fence, which changes the binding. So a deletion that was paused here cannot purge an app that is served.
      */
-    private CompletableFuture<Void> purge(Session session, List<Row> rows) {
-        int slot = rows.getFirst().slot();
-        long version = rows.stream().mapToLong(Row::version).max().orElseThrow();
+    private CompletableFuture<Boolean> purge(Session session, List<Row> rows, int slot) {
+        long version = newest(rows);
         var order = new Binding.Order(0, version, new TreeMap<>(Map.of(app, version)));
         var orders = new Orders(session, Progress.NONE);
         return new Slots(session, Progress.NONE)
@@ -67,27 +170,24 @@ record AppDeletion(Context context, CatalogWriter writer, String app) {
                 .thenCompose(stored -> session.catalog(IntStream.of(PageRef.ofName(app)))
                         .thenCompose(catalog -> {
                             if (!Set.copyOf(undeleted(catalog.ofApp(app))).equals(Set.copyOf(rows))) {
-                                return Futures.done(); // The last step tells a rival deletion from a new hostname.
+                                return completedFuture(false);
                             }
                             return orders.tryPlace(stored, order)
                                     .thenCompose(landed -> landed
                                             ? orders.touch(List.of(slot))
                                                     .thenCompose(
                                                             _ -> orders.awaitOwners(new TreeMap<>(Map.of(slot, order))))
-                                            : purge(session, rows));
+                                                    .thenApply(_ -> true)
+                                            : purge(session, rows, slot));
                         }));
     }
 
-    private int finish(CatalogDraft draft, List<Row> purged, int taken) {
-        List<Row> rows = undeleted(draft.rowsOfApp(app));
-        if (!rows.isEmpty() && !Set.copyOf(rows).equals(Set.copyOf(purged))) {
-            throw new OperatorException(
-                    OperatorException.Kind.CONFLICT,
-                    "app %s was given a hostname while it was being deleted; see 'lamplighter apps show %s'"
-                            .formatted(app, app));
-        }
-        rows.forEach(row -> draft.mark(row, Row.Status.DELETED));
-        return taken;
+    private static long newest(List<Row> rows) {
+        return rows.stream().mapToLong(Row::version).max().orElseThrow();
+    }
+
+    private static List<Integer> slotsOf(List<Row> rows) {
+        return rows.stream().map(Row::slot).distinct().sorted().toList();
     }
 
     private static List<Row> undeleted(List<Row> rows) {

@@ -1,7 +1,12 @@
 package lamplighter.protocol.operator.hosts;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,32 +21,69 @@ import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog as a batch of edits sees and changes it. It answers only for the names that it was made with. */
+/**
+ * The catalog as a batch of edits sees and changes it. It holds only the rows of the names that it was made with. Asked
+ * about any other name it throws {@link Unloaded}, since what was not loaded is not absent.
+ */
 final class CatalogDraft {
     /** No hostname or app starts with this. */
     private static final String BENEATH = "?";
 
+    /** An app's rows share one slot, unless it is split. Then the last of them in this order says where it is. */
+    private static final Comparator<Row> CLAIM_TO_SLOT = Comparator.comparing(Row::isLive)
+            .thenComparing(row -> row.status() != Row.Status.DELETED)
+            .thenComparingLong(Row::version);
+
+    private final Catalog catalog;
+    private final Set<String> names;
     private final long version;
     private final Map<String, List<Row>> byHostname = new LinkedHashMap<>();
+
+    /** The stored rows of the hostnames that had any, and have been changed since. */
+    private final Map<String, List<Row>> replaced = new HashMap<>();
+
     private final Map<String, App> apps = new HashMap<>();
     private final List<Row> dropped = new ArrayList<>();
+    private final List<Row> created = new ArrayList<>();
     private int slotLimit;
     private long appCount;
     private long liveCount;
 
-    /** An app's slot, and how many of its rows are live and removed. */
+    /** The edit must run again, on a draft that has these names too. */
+    static final class Unloaded extends RuntimeException {
+        final transient List<String> names;
+
+        Unloaded(List<String> names) {
+            super(null, null, false, false);
+            this.names = names;
+        }
+    }
+
     private static final class App {
-        final int slot;
+        Row leading;
+        boolean stored;
+        boolean storedLive;
+        boolean split;
         int live;
         int removed;
+        int rows;
 
-        App(int slot) {
-            this.slot = slot;
+        App(Row first) {
+            leading = first;
+        }
+
+        void load(Row row) {
+            split |= storedLive && row.isLive() && row.slot() != leading.slot();
+            stored |= row.status() != Row.Status.DELETED;
+            storedLive |= row.isLive();
+            leading = CLAIM_TO_SLOT.compare(row, leading) > 0 ? row : leading;
         }
     }
 
     /** @param names hostnames, apps and {@link #beneath}, whose pages the catalog must have */
     CatalogDraft(Catalog catalog, Set<String> names) {
+        this.catalog = catalog;
+        this.names = names;
         CatalogHead head = catalog.head();
         version = head.version() + 1;
         boolean searches = searches(names);
@@ -49,8 +91,11 @@ final class CatalogDraft {
                 .forEach(page -> catalog.rowsIn(page)
                         .filter(row -> names.contains(row.hostname())
                                 || names.contains(row.app())
-                                || (searches && isRemovedBeneath(names, row, catalog)))
-                        .forEach(this::put));
+                                || (searches && isRemovedBeneath(row)))
+                        .forEach(row -> {
+                            hold(row);
+                            requireNonNull(apps.get(row.app())).load(row);
+                        }));
         slotLimit = head.slotLimit();
         appCount = head.apps();
         liveCount = head.hostnames();
@@ -62,8 +107,23 @@ final class CatalogDraft {
                 : names.stream().mapToInt(PageRef::ofName).distinct().sorted();
     }
 
-    /** Adds the hostname to an edit's names, with the wildcard that would cover it. */
-    static void include(Set<String> names, String hostname) {
+    /** Adds to an edit's names all that it needs to give the hostname to the app. */
+    static void include(Set<String> names, Assignment assignment) {
+        include(names, assignment.hostname());
+        names.add(assignment.appOrDefault());
+        if (Hostname.isWildcard(assignment.hostname())) {
+            names.add(beneath(assignment.hostname()));
+        }
+    }
+
+    /** The hostnames, and the wildcards that would cover them. */
+    static Set<String> withWildcards(Collection<String> hostnames) {
+        var names = new HashSet<String>();
+        hostnames.forEach(hostname -> include(names, hostname));
+        return names;
+    }
+
+    private static void include(Set<String> names, String hostname) {
         names.add(hostname);
         String wildcard = Hostname.wildcardOver(hostname);
         if (wildcard != null) {
@@ -72,7 +132,7 @@ final class CatalogDraft {
     }
 
     /** A name that stands for the removed hostnames that the wildcard covers. Finding them reads every name page. */
-    static String beneath(String wildcard) {
+    private static String beneath(String wildcard) {
         return BENEATH + wildcard;
     }
 
@@ -80,50 +140,99 @@ final class CatalogDraft {
         return names.stream().anyMatch(name -> name.startsWith(BENEATH));
     }
 
-    private static boolean isRemovedBeneath(Set<String> names, Row row, Catalog catalog) {
+    private boolean isRemovedBeneath(Row row) {
         String wildcard = row.isLive() ? null : Hostname.wildcardOver(row.hostname());
-        return wildcard != null && names.contains(beneath(wildcard)) && !catalog.hasLiveRow(row.hostname());
+        return wildcard != null
+                && names.contains(beneath(wildcard))
+                && (names.contains(row.hostname()) || !catalog.hasLiveRow(row.hostname()));
     }
 
-    /** The tombstones of hostnames that are neither live nor moving, by the wildcard that would cover them. */
+    /** Asks for many names at once, where asking about each in turn would repeat the edit for each. */
+    void need(Collection<String> wanted) {
+        List<String> lacking =
+                wanted.stream().filter(name -> !names.contains(name)).toList();
+        if (!lacking.isEmpty()) {
+            throw new Unloaded(lacking);
+        }
+    }
+
+    private void need(String name) {
+        if (!names.contains(name)) {
+            throw new Unloaded(List.of(name));
+        }
+    }
+
+    /** The version that the draft began with. */
+    long baseVersion() {
+        return version - 1;
+    }
+
+    /** Whether a collection has dropped rows since that version, or a recovery has written them all anew. */
+    boolean forgotSince(long earlier) {
+        GenerationFloor reached = GenerationFloor.in(rowsOf(GenerationFloor.REACHED));
+        return catalog.head().recovered() > earlier || (reached != null && reached.version() > earlier);
+    }
+
+    /** The tombstones of hostnames that are neither live nor moving, for each wildcard that an edit may add. */
     Map<String, List<Row>> removedByWildcard() {
         var removed = new HashMap<String, List<Row>>();
         byHostname.forEach((hostname, rows) -> {
-            String wildcard = current(hostname) == null ? Hostname.wildcardOver(hostname) : null;
-            if (wildcard != null) {
-                removed.computeIfAbsent(wildcard, _ -> new ArrayList<>()).addAll(rows);
+            if (!rows.isEmpty() && Row.current(rows) == null && isRemovedBeneath(rows.getFirst())) {
+                removed.computeIfAbsent(Hostname.wildcardOver(hostname), _ -> new ArrayList<>())
+                        .addAll(rows);
             }
         });
         return removed;
     }
 
     List<Row> rowsOf(String hostname) {
-        return byHostname.getOrDefault(hostname, List.of());
+        need(hostname);
+        return held(hostname);
+    }
+
+    /** As the catalog has them, without the changes of this batch, which may never be committed. */
+    List<Row> storedRowsOf(String hostname) {
+        need(hostname);
+        return stored(hostname);
     }
 
     @Nullable
     Row live(String hostname) {
-        return rowsOf(hostname).stream().filter(Row::isLive).findAny().orElse(null);
+        Row row = current(hostname);
+        return row != null && row.isLive() ? row : null;
     }
 
     /** The tombstone that says where the hostname is going, or null if it is not between two apps. */
     @Nullable
     Row moving(String hostname) {
-        return live(hostname) != null
-                ? null
-                : rowsOf(hostname).stream().filter(Row::isMoving).findAny().orElse(null);
-    }
-
-    /** Whether there is any row of the hostname, or of the wildcard over it. */
-    boolean knows(String hostname) {
-        return byHostname.containsKey(hostname) || byHostname.containsKey(Hostname.wildcardOver(hostname));
+        Row row = current(hostname);
+        return row != null && !row.isLive() ? row : null;
     }
 
     /** The live or moving row. */
     @Nullable
     Row current(String hostname) {
-        Row live = live(hostname);
-        return live != null ? live : moving(hostname);
+        return Row.current(rowsOf(hostname));
+    }
+
+    /** See {@link Row#isLeaving}. */
+    boolean isLeaving(Row row) {
+        return row.isLeaving(this::rowsOf);
+    }
+
+    boolean wasLeaving(Row row) {
+        return row.isLeaving(this::storedRowsOf);
+    }
+
+    /** Whether the row is what the commit that ended that move made live. It wrote the move's tombstone again. */
+    boolean ends(Row row, Row move) {
+        Row source = Row.ofApp(rowsOf(move.hostname()), move.app());
+        return row.isLive()
+                && row.app().equals(move.movingTo())
+                && !move.isArriving()
+                && source != null
+                && source.floor() == move.floor()
+                && source.version() == row.version();
     }
 
     /** The live or moving row of the wildcard that covers the hostname. */
@@ -133,14 +242,48 @@ final class CatalogDraft {
         return wildcard == null ? null : current(wildcard);
     }
 
+    /** The floor of that wildcard, if there is one. */
+    long floorOver(String hostname) {
+        Row wildcard = wildcardOver(hostname);
+        return wildcard == null ? 0 : Math.max(0, wildcard.floor());
+    }
+
     List<Row> rowsOfApp(String app) {
+        need(app);
         return rows().filter(row -> row.app().equals(app)).toList();
     }
 
-    /** Whether the app has lost its last hostname, and keeps its state. */
-    boolean isDormant(String name) {
-        App app = apps.get(name);
-        return app != null && app.live == 0 && app.removed > 0;
+    List<Row> storedRowsOfApp(String app) {
+        need(app);
+        return catalog.ofApp(app);
+    }
+
+    /** Whether the name is taken: the app has a hostname, is getting one, or has had one and was not deleted. */
+    boolean exists(String name) {
+        App app = app(name);
+        return app != null && app.live + app.removed > 0;
+    }
+
+    boolean hasHostname(String name) {
+        App app = app(name);
+        return app != null && app.live > 0;
+    }
+
+    /** Whether the stored catalog has the app, undeleted, and no live row of it. A deletion may be about to purge it. */
+    boolean wasWithoutHostname(String name) {
+        App app = app(name);
+        return app != null && app.stored && !app.storedLive;
+    }
+
+    /** See {@link lamplighter.protocol.catalog.SplitApp}. */
+    boolean isSplit(String name) {
+        App app = app(name);
+        return app != null && app.split;
+    }
+
+    /** How many rows an app of this draft has. */
+    int sizeOf(String name) {
+        return requireNonNull(app(name)).rows;
     }
 
     void add(String hostname, String appName, long floor) {
@@ -157,23 +300,32 @@ final class CatalogDraft {
         }
     }
 
-    /** Has edges hold a hostname that is neither live nor moving. Returns its row if the app never had it, or else null. */
-    @Nullable
-    Row beginArrival(String hostname, String app) {
-        Row past = rowsOf(hostname).stream()
-                .filter(row -> row.app().equals(app))
-                .findAny()
-                .orElse(null);
-        Row arriving = past != null
-                ? past.withMovingTo(app, version)
-                : new Row(hostname, app, slotOf(app), 0, Row.Status.REMOVED, version, app);
-        put(arriving);
-        return past == null ? arriving : null;
+    /**
+     * Has edges hold the hostname until it is live in that app. The app gets a tombstone for it at once, which takes the
+     * app's name and slot, shows a deletion of the app what is coming, and tells this move from a removal.
+     */
+    void beginMove(String hostname, String app) {
+        Row current = current(hostname);
+        Row past = Row.ofApp(rowsOf(hostname), app);
+        boolean fromAnother =
+                current != null && !current.isArriving() && !current.app().equals(app);
+        // The row that it is taken from has a floor above all earlier ones, whose slots were fenced before it was live.
+        boolean fenced = (past == null || fromAnother) && !wasWithoutHostname(app);
+        long floor = fenced ? Row.NEVER_LIVE : past == null ? 0 : Math.max(0, past.floor());
+        int slot = past == null || fromAnother ? slotOf(app) : past.slot();
+        endMove(hostname);
+        if (current != null && fromAnother) {
+            put(current.with(Row.Status.REMOVED, version).withMovingTo(app, version));
+        }
+        put(new Row(hostname, app, slot, floor, Row.Status.REMOVED, version, fromAnother ? null : app));
     }
 
-    void beginMove(Row live, String toApp) {
+    /** Has edges hold the hostname until it falls to the wildcard of that app. Returns the row as it now stands. */
+    Row beginLeaving(Row live, String wildcardsApp) {
         endMove(live.hostname());
-        put(live.with(Row.Status.REMOVED, version).withMovingTo(toApp, version));
+        Row leaving = live.with(Row.Status.REMOVED, version).withMovingTo(wildcardsApp, version);
+        put(leaving);
+        return leaving;
     }
 
     void endMove(String hostname) {
@@ -185,34 +337,37 @@ final class CatalogDraft {
         var floor = new GenerationFloor(generation, slots, version);
         Row row = floor.asRow(name);
         rowsOf(name).stream().filter(other -> !other.app().equals(row.app())).forEach(this::drop);
-        put(row);
+        hold(row);
         return floor;
     }
 
-    /** Forgets the tombstone, unless it has changed or is gone. */
+    /** Forgets the tombstone, unless it has changed or is gone, or its hostname is moving. */
     boolean drop(Row tombstone) {
         var rows = new ArrayList<>(rowsOf(tombstone.hostname()));
-        if (!rows.remove(tombstone)) {
+        if (moving(tombstone.hostname()) != null || !rows.remove(tombstone)) {
             return false;
         }
+        keepStored(tombstone.hostname());
         count(tombstone, -1);
         byHostname.put(tombstone.hostname(), List.copyOf(rows));
         return dropped.add(tombstone);
     }
 
-    /** A key that a later edit of the batch has written again is changed, and not dropped. */
+    /** The stored rows that go. A key that has been written again in the same slot is changed, and not dropped. */
     List<Row> dropped() {
         return dropped.stream()
-                .filter(row -> rowsOf(row.hostname()).stream()
-                        .noneMatch(other -> other.app().equals(row.app())))
+                .filter(row -> held(row.hostname()).stream()
+                        .noneMatch(other -> other.app().equals(row.app()) && other.slot() == row.slot()))
                 .toList();
     }
 
-    /** Returns the row as it now stands. */
-    Row mark(Row row, Row.Status status) {
-        Row marked = row.with(status, version);
-        put(marked);
-        return marked;
+    /** The rows so far whose keys the catalog lacked, as they were first written. */
+    List<Row> created() {
+        return created;
+    }
+
+    void mark(Row row, Row.Status status) {
+        put(row.with(status, version));
     }
 
     int slotLimit() {
@@ -231,19 +386,53 @@ final class CatalogDraft {
         return new Revision.Totals(slotLimit, appCount, liveCount);
     }
 
+    private @Nullable App app(String name) {
+        need(name);
+        return apps.get(name);
+    }
+
     /** A new app takes the next slot in turn. */
     private int slotOf(String appName) {
-        App app = apps.get(appName);
-        return app != null ? app.slot : (int) (appCount++ % slotLimit);
+        App app = app(appName);
+        return app != null ? app.leading.slot() : (int) (appCount++ % slotLimit);
     }
 
     private Stream<Row> rows() {
         return byHostname.values().stream().flatMap(List::stream);
     }
 
+    private List<Row> held(String hostname) {
+        return byHostname.getOrDefault(hostname, List.of());
+    }
+
+    private List<Row> stored(String hostname) {
+        List<Row> rows = replaced.get(hostname);
+        return rows != null
+                ? rows
+                : held(hostname).stream().filter(row -> row.version() < version).toList();
+    }
+
+    private void keepStored(String hostname) {
+        List<Row> rows = stored(hostname);
+        if (!rows.isEmpty()) {
+            replaced.put(hostname, rows);
+        }
+    }
+
     private void put(Row row) {
+        Row before = Row.ofApp(held(row.hostname()), row.app());
+        if (before == null) {
+            created.add(row);
+        } else if (before.slot() != row.slot()) {
+            dropped.add(before); // A hostname of a split app joins the rest.
+        }
+        keepStored(row.hostname());
+        hold(row);
+    }
+
+    private void hold(Row row) {
         var rows = new ArrayList<Row>(1);
-        for (Row other : rowsOf(row.hostname())) {
+        for (Row other : held(row.hostname())) {
             if (other.app().equals(row.app())) {
                 count(other, -1);
             } else {
@@ -256,11 +445,12 @@ final class CatalogDraft {
     }
 
     private void count(Row row, int step) {
-        App app = apps.computeIfAbsent(row.app(), _ -> new App(row.slot()));
+        App app = apps.computeIfAbsent(row.app(), _ -> new App(row));
+        app.rows += step;
         if (row.isLive()) {
             app.live += step;
             liveCount += step;
-        } else if (row.status() == Row.Status.REMOVED && !row.isArriving()) {
+        } else if (row.status() == Row.Status.REMOVED) {
             app.removed += step;
         }
     }

@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,9 @@ public final class CatalogMaintenance {
     /** A large import under a wildcard is slow enough to look abandoned, and too much for an edge's one commit. */
     private static final int MOVES_AT_ONCE = 10_000;
 
+    /** Up to this many are finished each by itself, so that one whose slot does not answer holds up no other. */
+    private static final int SEPARATE_MOVES = 64;
+
     private static final Duration COUNT_TOMBSTONES = Duration.ofMinutes(5);
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(30);
 
@@ -31,6 +35,7 @@ public final class CatalogMaintenance {
     private final Context context;
     private final CatalogFollower catalog;
     private final HostChanges changes;
+    private final Set<String> finishing = new HashSet<>();
     private long kept;
 
     /** @param context the one that {@code changes} runs on */
@@ -47,13 +52,25 @@ public final class CatalogMaintenance {
 
     private void lookForMoves(Set<Row> before) {
         List<Row> moving = catalog.damage() == null ? catalog.moving() : List.of();
-        List<Row> abandoned =
-                moving.stream().filter(before::contains).limit(MOVES_AT_ONCE).toList();
+        List<Row> abandoned = moving.stream()
+                .filter(row -> before.contains(row) && !finishing.contains(row.hostname()))
+                .limit(MOVES_AT_ONCE - finishing.size())
+                .toList();
+        if (abandoned.size() > SEPARATE_MOVES) {
+            finish(abandoned);
+        } else {
+            abandoned.forEach(row -> finish(List.of(row)));
+        }
+        context.after(LOOK_FOR_MOVES, () -> lookForMoves(Set.copyOf(moving)));
+    }
+
+    private void finish(List<Row> moves) {
+        moves.forEach(row -> finishing.add(row.hostname()));
         then(
-                abandoned.isEmpty() ? Futures.done() : changes.finishMoves(abandoned),
+                changes.finishMoves(moves),
                 "finish the interrupted move of a hostname",
-                LOOK_FOR_MOVES,
-                () -> lookForMoves(Set.copyOf(moving)));
+                Duration.ZERO,
+                () -> moves.forEach(row -> finishing.remove(row.hostname())));
     }
 
     private void countTombstones() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.CatalogReader;
+import lamplighter.protocol.catalog.PageRoom;
 import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.OperatorException;
@@ -52,23 +54,29 @@ final class CatalogWriter {
     private static final Duration STREAM_GAP = Duration.ofSeconds(1);
 
     private final Context outer;
+    private final boolean rehearses;
     private final PageSweeper sweeper;
     private Session session;
     private List<Job<?>> waiting = new ArrayList<>();
     private boolean committing;
     private @Nullable CatalogHead written;
+    private volatile long reached;
     private LocalTick writtenAt = LocalTick.LONG_AGO;
 
     private static final class Job<T> {
         final Collection<String> names;
         final Progress progress;
         final Function<CatalogDraft, T> edit;
-        final boolean readOnly;
         final CompletableFuture<T> result = new CompletableFuture<>();
         Runnable answer = () -> {};
+        boolean tooLarge;
 
-        Job(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit, boolean readOnly) {
-            this.readOnly = readOnly;
+        /** Which of the draft's {@link CatalogDraft#created} rows are this edit's. */
+        int createdFrom;
+
+        int createdTo;
+
+        Job(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
             this.names = names;
             this.progress = progress;
             this.edit = edit;
@@ -82,19 +90,55 @@ final class CatalogWriter {
             }
         }
 
-        void apply(CatalogDraft draft) {
+        /** Returns the names that it found the draft to lack. */
+        List<String> apply(CatalogDraft draft) {
+            createdFrom = draft.created().size();
             try {
-                T value = edit.apply(draft);
-                answer = () -> result.complete(value);
+                if (!tooLarge) {
+                    T value = edit.apply(draft);
+                    answer = () -> result.complete(value);
+                }
             } catch (OperatorException refusal) {
                 answer = () -> result.completeExceptionally(refusal);
+            } catch (CatalogDraft.Unloaded unloaded) {
+                return unloaded.names;
             }
+            createdTo = draft.created().size();
+            return List.of();
+        }
+
+        /** Returns whether it did. */
+        boolean refuseIfTooLarge(CatalogDraft draft, PageRoom room) {
+            Row row = draft.created().subList(createdFrom, createdTo).stream()
+                    .filter(created -> !room.fits(created, draft::sizeOf))
+                    .findFirst()
+                    .orElse(null);
+            if (row != null) {
+                String why =
+                        ("the catalog has no room for more hostnames of app %s, since the rows of an app, and those of a slot,"
+                                        + " must fit one page. Use a wildcard or more apps, or free room with 'lamplighter hosts collect'")
+                                .formatted(row.app());
+                tooLarge = true;
+                answer = () -> result.completeExceptionally(new OperatorException(
+                        OperatorException.Kind.CONFLICT, List.of(new OperatorException.Problem(row.hostname(), why))));
+            }
+            return row != null;
         }
     }
 
     private record Batch(List<Job<?>> jobs, Set<String> names, Progress progress) {}
 
     CatalogWriter(Context context) {
+        this(context, false);
+    }
+
+    /** A writer that runs and checks its edits as any other does, and then writes nothing. */
+    static CatalogWriter rehearsing(Context context) {
+        return new CatalogWriter(context, true);
+    }
+
+    private CatalogWriter(Context context, boolean rehearses) {
+        this.rehearses = rehearses;
         outer = context;
         sweeper = new PageSweeper(context);
         session = new Session(context);
@@ -103,19 +147,11 @@ final class CatalogWriter {
     /**
      * Completes with the edit's result once its changes are committed.
      *
-     * @param names the hostnames and apps that the edit looks at
+     * @param names the hostnames and apps that the edit looks at; each other one costs a read and a run more
      * @param edit may run several times; to refuse, it throws an {@link OperatorException} before changing anything
      */
     <T> CompletableFuture<T> edit(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
-        return enqueue(new Job<>(names, progress, edit, false));
-    }
-
-    /** As {@link #edit}, for a function that changes nothing. By itself it causes no write. */
-    <T> CompletableFuture<T> inspect(Collection<String> names, Progress progress, Function<CatalogDraft, T> question) {
-        return enqueue(new Job<>(names, progress, question, true));
-    }
-
-    private <T> CompletableFuture<T> enqueue(Job<T> job) {
+        var job = new Job<>(names, progress, edit);
         if (waiting.size() >= MAX_WAITING) {
             return CompletableFuture.failedFuture(new OperatorException(
                     OperatorException.Kind.UNAVAILABLE, "too many changes are waiting for the bucket; try again"));
@@ -123,6 +159,11 @@ final class CatalogWriter {
         waiting.add(job);
         commitWaiting();
         return job.result;
+    }
+
+    /** A version of the catalog that has every edit answered so far. Any thread may ask. */
+    long version() {
+        return reached;
     }
 
     /** Completes once the pages that commits so far have replaced are deleted, or given up on. */
@@ -146,15 +187,18 @@ final class CatalogWriter {
             written = null;
         }
         Session current = session;
-        boolean writes = jobs.stream().anyMatch(job -> !job.readOnly);
-        if (writes) {
+        if (!rehearses) {
             var _ = current.headCopy().read();
         }
-        var committed = current.run(_ -> attempt(batch, 0, "", null));
+        var committed = current.run(_ -> attempt(batch, 0, "", null).thenApply(head -> {
+            reached = head.version();
+            return head;
+        }));
         // Even if nothing changed: the edit may repeat one that was interrupted between the head and its copy.
         var _ = committed
-                .thenCompose(
-                        head -> writes ? current.run(_ -> current.headCopy().save(head)) : Futures.done())
+                .thenCompose(head -> rehearses
+                        ? Futures.done()
+                        : current.run(_ -> current.headCopy().save(head)))
                 .whenComplete((_, failure) -> jobs.forEach(job -> job.finish(failure)));
         var _ = committed.whenComplete((_, _) -> {
             committing = false;
@@ -169,26 +213,52 @@ final class CatalogWriter {
      */
     private CompletableFuture<CatalogHead> attempt(
             Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
-        return read(batch, losses > 0, reservation, earlier).thenCompose(base -> {
-            var draft = new CatalogDraft(base, batch.names());
-            batch.jobs().forEach(job -> job.apply(draft));
-            List<Row> changed = draft.changed();
-            if (changed.isEmpty()
-                    && draft.dropped().isEmpty()
-                    && draft.totals().equals(Revision.Totals.of(base.head()))) {
-                return completedFuture(base.head());
-            }
-            var revision =
-                    new Revision(base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
-            // A small change overflows the log only after rivals have filled it.
-            boolean hasRivals = losses > 0 || changed.size() < base.head().log().size();
-            boolean likelyToLose = losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals);
-            if (likelyToLose && !base.head().writes().getLast().equals(reservation)) {
-                return reserve(timeFor(revision, changed.size(), losses))
-                        .thenCompose(write -> attempt(batch, losses, write, base));
-            }
-            return commit(batch, losses, base, revision, prepareSlots(changed, batch.progress()));
-        });
+        return read(batch, losses > 0, reservation, earlier)
+                .thenCompose(base -> draft(batch, losses, reservation, base));
+    }
+
+    private CompletableFuture<CatalogHead> draft(Batch batch, int losses, String reservation, Catalog base) {
+        var draft = new CatalogDraft(base, batch.names());
+        var lacking = new ArrayList<String>();
+        batch.jobs().forEach(job -> lacking.addAll(job.apply(draft)));
+        if (!lacking.isEmpty()) {
+            batch.names().addAll(lacking);
+            return session.catalogs()
+                    .pages(base, CatalogDraft.pagesOf(batch.names()), null)
+                    .thenCompose(more -> draft(batch, losses, reservation, more));
+        }
+        List<Row> changed = draft.changed();
+        if (changed.isEmpty() && draft.dropped().isEmpty() && draft.totals().equals(Revision.Totals.of(base.head()))) {
+            return completedFuture(base.head());
+        }
+        var revision =
+                new Revision(base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
+        // A small change overflows the log only after rivals have filled it.
+        boolean hasRivals = losses > 0 || changed.size() < base.head().log().size();
+        boolean reserves = (losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals))
+                && !base.head().writes().getLast().equals(reservation);
+        return session.catalogs()
+                .pages(base, PageRoom.pagesOf(draft.created()), null)
+                .thenCompose(loaded -> {
+                    if (!loaded.tag().equals(base.tag())) {
+                        return attempt(batch, losses + 1, reservation, loaded);
+                    } else if (refuseWhatDoesNotFit(batch, draft, new PageRoom(loaded, revision, draft.created()))) {
+                        return draft(batch, losses, reservation, loaded);
+                    } else if (rehearses) {
+                        return completedFuture(base.head());
+                    }
+                    return reserves
+                            ? reserve(timeFor(revision, changed.size(), losses))
+                                    .thenCompose(write -> attempt(batch, losses, write, loaded))
+                            : commit(batch, losses, loaded, revision, prepareSlots(changed, batch.progress()));
+                });
+    }
+
+    /** Refuses the largest such edit, since the others may fit without it. Returns whether there was one. */
+    private static boolean refuseWhatDoesNotFit(Batch batch, CatalogDraft draft, PageRoom room) {
+        return batch.jobs().stream()
+                .sorted(Comparator.comparingInt(job -> job.createdFrom - job.createdTo))
+                .anyMatch(job -> job.refuseIfTooLarge(draft, room));
     }
 
     /**

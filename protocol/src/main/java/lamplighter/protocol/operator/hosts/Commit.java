@@ -13,6 +13,7 @@ import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Revision;
+import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record Commit(Session session, Progress progress) {
 
     /**
-     * Whether the revision surely landed.
+     * Whether the revision landed. See {@link #writeHead}.
      *
      * @param slotsReady the head waits for this too, and the pages do not
      */
@@ -43,16 +44,29 @@ public record Commit(Session session, Progress progress) {
                 page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base))));
     }
 
+    /** Fails if nobody can tell any more whether it landed: to go on as if it had not would do the change twice. */
     public CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {
         return Futures.write(session.context(), new Write(CatalogHead.KEY, replaces, Json.encode(head)))
                 .thenApply(outcome -> switch (outcome) {
                     case ConditionalWrite.Landed _ -> true;
-                    case ConditionalWrite.Lost lost ->
-                        Optional.ofNullable(lost.current())
-                                .flatMap(current -> Json.decode(current.body(), CatalogHead.class))
-                                .filter(later ->
-                                        later.writes().contains(head.writes().getLast()))
-                                .isPresent();
+                    case ConditionalWrite.Lost lost -> landedEarlier(head, lost);
                 });
+    }
+
+    private static boolean landedEarlier(CatalogHead head, ConditionalWrite.Lost lost) {
+        CatalogHead later = Optional.ofNullable(lost.current())
+                .flatMap(current -> Json.decode(current.body(), CatalogHead.class))
+                .orElse(null);
+        if (later == null) {
+            return false; // The next read reports the damage.
+        }
+        if (lost.mayHaveLanded()
+                && later.version() - head.version() >= later.writes().size()) {
+            throw new OperatorException(
+                    OperatorException.Kind.UNAVAILABLE,
+                    "the bucket's answer was lost, and too much has changed since to tell whether this change was made;"
+                            + " look, and try again if it is still wanted");
+        }
+        return later.writes().contains(head.writes().getLast());
     }
 }

@@ -27,20 +27,21 @@ final class Fences {
     }
 
     List<Row> lacking(List<Row> tombstones) {
-        return tombstones.stream().filter(row -> !fenced.containsKey(row)).toList();
+        return tombstones.stream()
+                .filter(row -> row.floor() != Row.NEVER_LIVE && !fenced.containsKey(row))
+                .toList();
     }
 
-    /** No request that these fenced tombstones stand for was served above this generation. */
+    /**
+     * No request that these fenced tombstones stand for was served above this generation. It is above each of their floors
+     * even if none was served at all, so that {@link FirstRead} can tell a later grant from them.
+     */
     long floor(List<Row> tombstones) {
         return tombstones.stream()
-                .mapToLong(row -> Math.max(row.floor(), requireNonNull(fenced.get(row))))
+                .filter(row -> row.floor() != Row.NEVER_LIVE)
+                .mapToLong(row -> Math.max(row.floor() + 1, requireNonNull(fenced.get(row))))
                 .max()
                 .orElse(0);
-    }
-
-    /** For a tombstone that was never live. */
-    void waive(Row tombstone) {
-        fenced.put(tombstone, 0L);
     }
 
     CompletableFuture<Void> fence(Collection<Row> tombstones) {

@@ -2,6 +2,7 @@ package lamplighter.protocol.operator.hosts;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.OperatorException;
@@ -16,6 +17,7 @@ import lamplighter.protocol.operator.Session;
 public final class HostChanges {
     private final Context context;
     private final CatalogWriter writer;
+    private final BooleanSupplier awaited;
 
     /** @param moved taken from another app */
     public record Added(int added, int moved, int unchanged) {}
@@ -24,8 +26,21 @@ public final class HostChanges {
     public record Collected(long forgotten, long kept) {}
 
     public HostChanges(Context context) {
+        this(context, new CatalogWriter(context), () -> true);
+    }
+
+    private HostChanges(Context context, CatalogWriter writer, BooleanSupplier awaited) {
         this.context = context;
-        this.writer = new CatalogWriter(context);
+        this.writer = writer;
+        this.awaited = awaited;
+    }
+
+    /**
+     * For a sender that may give up. Its change is then dropped unless it has begun, since the sender may have repeated
+     * it elsewhere, and gone on to other changes.
+     */
+    public HostChanges whileAwaited(BooleanSupplier stillAwaited) {
+        return new HostChanges(context, writer, stillAwaited);
     }
 
     /**
@@ -35,21 +50,28 @@ public final class HostChanges {
      * @param replace whether a hostname may be taken from another app
      */
     public CompletableFuture<Added> add(List<Assignment> assignments, boolean replace, Progress progress) {
-        return new Addition(context, writer, assignments, mode(replace), progress).run();
+        return new Addition(context, writer, assignments, replace, new FirstRead(awaited), progress).run();
     }
 
     /** What {@link #add} would do, with no write. */
     public CompletableFuture<Added> preview(List<Assignment> assignments, boolean replace) {
-        return new Addition(context, writer, assignments, mode(replace), Progress.NONE).preview();
+        CatalogWriter rehearsal = CatalogWriter.rehearsing(context);
+        return new Addition(context, rehearsal, assignments, replace, new FirstRead(awaited), Progress.NONE).preview();
     }
 
-    private static Addition.Mode mode(boolean replace) {
-        return replace ? Addition.Mode.REPLACE : Addition.Mode.ADD;
+    /** Finishes the moves of these rows' hostnames, unless they have ended. */
+    CompletableFuture<Void> finishMoves(List<Row> moving) {
+        return finishMoves(context, writer, moving);
     }
 
-    /** Finishes the moves that these tombstones name, unless they have ended. */
-    CompletableFuture<Added> finishMoves(List<Row> moving) {
-        return Addition.finishing(context, writer, moving).run();
+    static CompletableFuture<Void> finishMoves(Context context, CatalogWriter writer, List<Row> moving) {
+        List<Assignment> moves = moving.stream()
+                .map(row -> new Assignment(row.hostname(), row.holder()))
+                .toList();
+        return CompletableFuture.allOf(
+                new Arrivals(context, writer, moves, Progress.NONE).finish(),
+                Removal.finish(
+                        context, writer, moving.stream().map(Row::hostname).toList()));
     }
 
     /**
@@ -66,12 +88,12 @@ public final class HostChanges {
      * the catalog does not know is most likely misspelt, and refuses them all with {@code NOT_FOUND}.
      */
     public CompletableFuture<Integer> remove(List<String> hostnames, Progress progress) {
-        return new Removal(context, writer, hostnames, null, progress).run();
+        return new Removal(context, writer, new FirstRead(awaited), progress).run(hostnames);
     }
 
     /** Removes the app's hostnames and its state, and completes with how many hostnames it had. */
     public CompletableFuture<Integer> deleteApp(String app) {
-        return new AppDeletion(context, writer, app).run();
+        return new AppDeletion(context, writer, app, new FirstRead(awaited)).run();
     }
 
     /** Lets new apps spread over more slots. Existing apps stay where they are. */
@@ -85,6 +107,20 @@ public final class HostChanges {
             draft.setSlotLimit(limit);
             return limit;
         });
+    }
+
+    /** Keeps new apps within this many slots, or within those already in use if that is more. Completes with the limit. */
+    public CompletableFuture<Integer> capSlotLimit(int most) {
+        return writer.edit(List.of(), Progress.NONE, draft -> {
+            draft.setSlotLimit((int)
+                    Math.min(draft.slotLimit(), Math.max(most, draft.totals().apps())));
+            return draft.slotLimit();
+        });
+    }
+
+    /** A version of the catalog that has every change answered so far. Any thread may ask. */
+    public long version() {
+        return writer.version();
     }
 
     /** Completes once replaced pages are deleted. A process that is about to exit should wait for this. */

@@ -1,10 +1,10 @@
 package lamplighter.protocol.operator.hosts;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
@@ -12,76 +12,97 @@ import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Takes hostnames from their apps.
+ * Takes hostnames from the apps that had them at the {@link FirstRead}.
  *
- * <p>One that falls to a wildcard of another app is moved there (rule 10): it is taken and its slots are fenced, as in an
- * {@link Addition}, and then the wildcard's floor rises in the commit that lets it go. If somebody else finishes that
- * move, the name is an exact one of the wildcard's app, and removing it from there needs no fence.
+ * <p>One that falls to a wildcard of another app is moved there (rule 10): it is taken, and is then <em>leaving</em>; its
+ * slots are fenced; and the wildcard's floor rises in the commit that lets it go. Anybody may finish that.
  */
 final class Removal {
     private final Context context;
     private final CatalogWriter writer;
-    private final List<String> hostnames;
-    private final @Nullable String app;
+    private final FirstRead firstRead;
     private final Progress progress;
     private final Fences fences;
-    private final Set<String> taken = new HashSet<>();
+
+    /** The row of each hostname as this removal found or left it, when it last acted on it. */
+    private final Map<String, Row> taken = new HashMap<>();
 
     /**
      * @param movingWildcards their moves are finished first, so that a stream of removals cannot keep one from ending
      * @param left the hostnames that need another round
      */
-    private record Round(List<String> taken, List<Row> unfenced, List<Row> movingWildcards, List<String> left) {}
+    record Round(List<Row> taken, List<Row> unfenced, Set<Row> movingWildcards, List<String> left) {}
 
-    /** @param app if given, a hostname that another app has is left alone */
-    Removal(Context context, CatalogWriter writer, List<String> hostnames, @Nullable String app, Progress progress) {
+    Removal(Context context, CatalogWriter writer, FirstRead firstRead, Progress progress) {
         this.context = context;
         this.writer = writer;
-        this.hostnames =
-                hostnames.stream().sorted().toList(); // Wildcards first, so nothing falls to one that is going.
-        this.app = app;
+        this.firstRead = firstRead;
         this.progress = progress;
         fences = new Fences(context, progress);
     }
 
+    /** Ends the removal of those that are leaving, and takes nothing else. */
+    static CompletableFuture<Void> finish(Context context, CatalogWriter writer, List<String> hostnames) {
+        return new Removal(context, writer, new FirstRead(() -> true), Progress.NONE).rounds(hostnames);
+    }
+
     /** Completes with how many were live or moving. */
-    CompletableFuture<Integer> run() {
-        return run(hostnames, app == null);
-    }
-
-    private CompletableFuture<Integer> run(List<String> due, boolean mustBeKnown) {
-        var names = new HashSet<String>();
-        due.forEach(hostname -> CatalogDraft.include(names, hostname));
-        return writer.edit(names, progress, draft -> {
-                    if (mustBeKnown) {
-                        refuseUnknown(draft);
-                    }
-                    var round = new Round(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-                    due.forEach(hostname -> step(draft, hostname, round));
-                    return round;
+    CompletableFuture<Integer> run(List<String> hostnames) {
+        return writer.edit(CatalogDraft.withWildcards(hostnames), progress, draft -> {
+                    firstRead.fix(draft, hostnames);
+                    refuseUnknown(hostnames);
+                    return round(draft, hostnames);
                 })
-                .thenCompose(round -> {
-                    taken.addAll(round.taken());
-                    return round.left().isEmpty()
-                            ? completedFuture(taken.size())
-                            : fences.fence(round.unfenced())
-                                    .thenCompose(_ -> finish(round.movingWildcards()))
-                                    .thenCompose(_ -> run(round.left(), false));
-                });
+                .thenCompose(this::carryOn)
+                .thenApply(_ -> taken.size());
     }
 
-    private CompletableFuture<?> finish(List<Row> moving) {
-        return moving.isEmpty()
+    int taken() {
+        return taken.size();
+    }
+
+    /** Whether the row is of a grant that this removal has ended. */
+    boolean ended(Row row) {
+        Row ours = taken.get(row.hostname());
+        return ours != null && !row.isLive() && ours.app().equals(row.app()) && ours.floor() == row.floor();
+    }
+
+    Round round(CatalogDraft draft, List<String> hostnames) {
+        draft.need(CatalogDraft.withWildcards(hostnames));
+        // Wildcards first, so nothing falls to one that is going.
+        List<String> due = hostnames.stream()
+                .filter(hostname -> isDue(draft, hostname))
+                .sorted()
+                .toList();
+        var round = new Round(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new ArrayList<>());
+        due.forEach(hostname -> step(draft, hostname, round));
+        return round;
+    }
+
+    /** Goes on from a round that has been committed. */
+    CompletableFuture<Void> carryOn(Round round) {
+        round.taken().forEach(row -> taken.put(row.hostname(), row));
+        List<Assignment> wildcards = round.movingWildcards().stream()
+                .sorted(Row.BY_KEY)
+                .map(row -> new Assignment(row.hostname(), row.holder()))
+                .toList();
+        return fences.fence(round.unfenced())
+                .thenCompose(_ -> new Arrivals(context, writer, wildcards, Progress.NONE).finish())
+                .thenCompose(_ -> rounds(round.left()));
+    }
+
+    private CompletableFuture<Void> rounds(List<String> hostnames) {
+        return hostnames.isEmpty()
                 ? Futures.done()
-                : Addition.finishing(context, writer, moving).run();
+                : writer.edit(CatalogDraft.withWildcards(hostnames), progress, draft -> round(draft, hostnames))
+                        .thenCompose(this::carryOn);
     }
 
-    private void refuseUnknown(CatalogDraft draft) {
+    private void refuseUnknown(List<String> hostnames) {
         var unknown = hostnames.stream()
-                .filter(hostname -> draft.rowsOf(hostname).isEmpty())
+                .filter(hostname -> firstRead.rowsOf(hostname).isEmpty())
                 .map(hostname -> new OperatorException.Problem(hostname, "there is no hostname " + hostname))
                 .toList();
         if (!unknown.isEmpty()) {
@@ -89,24 +110,46 @@ final class Removal {
         }
     }
 
+    private boolean isDue(CatalogDraft draft, String hostname) {
+        Row row = draft.current(hostname);
+        Row first = firstRead.current(hostname);
+        if (row == null || draft.isLeaving(row)) {
+            return row != null;
+        }
+        // An edge of release 0.4.0 or older ends a removal's move by making the name an exact one of the wildcard's
+        // app.
+        Row ours = taken.get(hostname);
+        if (ours != null && draft.ends(row, ours)) {
+            return true;
+        }
+        if (first == null || !first.holder().equals(row.holder())) {
+            return false;
+        }
+        return switch (firstRead.age(draft, row)) {
+            case KNOWN -> true;
+            case LATER -> false;
+            case UNCLEAR -> throw FirstRead.unclear(hostname);
+        };
+    }
+
     private void step(CatalogDraft draft, String hostname, Round round) {
         Row row = draft.current(hostname);
-        Row wildcard = draft.wildcardOver(hostname);
-        if (row == null || !isOurs(row, wildcard)) {
-            return;
+        if (row == null) {
+            return; // It was named twice.
         }
+        Row wildcard = draft.wildcardOver(hostname);
         if (wildcard != null && !wildcard.isLive()) {
             round.movingWildcards().add(wildcard);
             round.left().add(hostname);
             return;
         }
-        round.taken().add(hostname);
-        if (wildcard != null && row.isLive() && row.app().equals(wildcard.app())) {
+        if (wildcard != null && row.isLive() && !row.app().equals(wildcard.app())) {
+            row = draft.beginLeaving(row, wildcard.app());
+        }
+        round.taken().add(row);
+        if (wildcard != null && row.isLive()) {
             draft.raiseFloor(wildcard, row.floor());
         } else if (wildcard != null) {
-            if (row.isLive()) {
-                draft.beginMove(row, wildcard.app());
-            }
             if (round.unfenced().addAll(fences.lacking(draft.rowsOf(hostname)))) {
                 round.left().add(hostname);
                 return;
@@ -117,12 +160,5 @@ final class Removal {
             draft.mark(row, Row.Status.REMOVED);
         }
         draft.endMove(hostname);
-    }
-
-    private boolean isOurs(Row row, @Nullable Row wildcard) {
-        boolean begun = taken.contains(row.hostname());
-        return app == null
-                || (row.app().equals(app) && (row.isLive() || begun))
-                || (begun && row.isLive() && wildcard != null && row.app().equals(wildcard.app()));
     }
 }

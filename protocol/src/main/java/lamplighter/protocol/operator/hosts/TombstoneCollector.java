@@ -72,8 +72,11 @@ final class TombstoneCollector {
             if (planned != null) {
                 return reach(planned);
             }
+            // An edit that changes nothing still mends the head's copy, which an interrupted collection may have
+            // missed.
+            long kept = tombstones(catalog);
             return spare(catalog).count() < least
-                    ? completedFuture(new Collected(0, tombstones(catalog)))
+                    ? writer.edit(List.of(), Progress.NONE, _ -> new Collected(0, kept))
                     : survey().thenCompose(
                                     _ -> writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan))
                             .thenCompose(this::reach);

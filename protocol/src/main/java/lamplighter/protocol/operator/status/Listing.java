@@ -38,12 +38,14 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
                                                 survey.boxes())))));
     }
 
-    /** The app of every hostname, in alphabetical order. One that is moving has the app that it is going to. */
+    /** The app of every hostname, in alphabetical order. One that is moving has the app that it is going to, unless it is being removed. */
     public static CompletableFuture<List<Assignment>> assignments(Context context) {
         return Session.once(context, Listing::catalog)
-                .thenApply(read -> Stream.concat(read.rows().filter(Row::isLive), read.moving().stream())
+                .thenApply(read -> Stream.concat(
+                                read.rows().filter(Row::isLive),
+                                read.moving().stream().filter(row -> !row.isLeaving(read::ofHostname)))
                         .sorted(Row.BY_KEY)
-                        .map(row -> new Assignment(row.hostname(), row.isLive() ? row.app() : row.movingTo()))
+                        .map(row -> new Assignment(row.hostname(), row.holder()))
                         .toList());
     }
 

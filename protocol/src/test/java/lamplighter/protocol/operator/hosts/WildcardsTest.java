@@ -125,7 +125,7 @@ class WildcardsTest {
     }
 
     @Test
-    void anInterruptedRemovalLeavesTheNameWithTheWildcardsAppUntilItIsRepeated() {
+    void anEdgeFinishesAnInterruptedRemoval() {
         cluster.add(SHOP, "old");
         cluster.add(WILDCARD, "young");
 
@@ -134,7 +134,6 @@ class WildcardsTest {
             takeCare();
         });
 
-        assertThat(cluster.remove(SHOP)).isOne();
         assertThat(cluster.explain(SHOP).rows().getFirst().hostname()).isEqualTo(WILDCARD);
     }
 
