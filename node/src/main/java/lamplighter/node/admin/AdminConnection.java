@@ -17,6 +17,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one client's requests, one at a time, to their routes. A client that pipelines or dawdles is closed. */
@@ -25,14 +26,18 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     private final List<Route> routes;
     private final Access access;
     private final Duration timeout;
+
+    /** The server's connections that wait for a request. */
+    private final Set<Channel> idle;
     /** Set while we wait for a request. */
     private @Nullable Future<?> deadline;
 
-    AdminConnection(Channel channel, List<Route> routes, Access access, Duration timeout) {
+    AdminConnection(Channel channel, List<Route> routes, Access access, Duration timeout, Set<Channel> idle) {
         this.channel = channel;
         this.routes = routes;
         this.access = access;
         this.timeout = timeout;
+        this.idle = idle;
     }
 
     @Override
@@ -42,6 +47,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        idle.remove(channel);
         if (deadline != null) {
             deadline.cancel(false);
         }
@@ -60,6 +66,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
         }
         deadline.cancel(false);
         deadline = null;
+        idle.remove(channel);
         switch (request.decoderResult().cause()) {
             case null -> decode(request);
             case TooLongHttpLineException _ -> refuse(request, 414, "the request line is too long");
@@ -129,6 +136,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
 
     private void awaitRequest() {
         if (channel.isOpen()) {
+            idle.add(channel);
             deadline = channel.eventLoop().schedule(this::close, timeout.toMillis(), MILLISECONDS);
         }
     }

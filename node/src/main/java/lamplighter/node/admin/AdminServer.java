@@ -25,9 +25,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,6 +51,11 @@ public final class AdminServer implements AutoCloseable {
     private final Limits limits;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final ChannelGroup channels = new DefaultChannelGroup(THREAD.next());
+
+    /** Connections that wait for a request, longest first. */
+    private final SequencedSet<Channel> idle = new LinkedHashSet<>();
+
+    private boolean refusing;
 
     public AdminServer(InetSocketAddress address, @Nullable String token) {
         this(address, new Access(address.getAddress().isLoopbackAddress(), token), Limits.DEFAULT);
@@ -108,10 +116,11 @@ public final class AdminServer implements AutoCloseable {
 
     private void accept(Channel channel) {
         // The group also holds the listener.
-        if (channels.size() > limits.connections()) {
-            var _ = channel.close();
+        if (channels.size() > limits.connections() && !closeLongestIdle()) {
+            refuse(channel);
             return;
         }
+        refusing = false;
         channels.add(channel);
         channel.pipeline()
                 .addLast(
@@ -121,7 +130,27 @@ public final class AdminServer implements AutoCloseable {
                                 .setMaxHeaderSize(Limits.HEADER_BYTES)),
                         new HttpServerKeepAliveHandler(),
                         new HttpObjectAggregator(Limits.BODY_BYTES, true),
-                        new AdminConnection(channel, routes, access, limits.timeout()));
+                        new AdminConnection(channel, routes, access, limits.timeout(), idle));
+    }
+
+    /** A client's pool of idle connections must not keep the health checks out. */
+    private boolean closeLongestIdle() {
+        if (idle.isEmpty()) {
+            return false;
+        }
+        var _ = idle.removeFirst().close();
+        return true;
+    }
+
+    private void refuse(Channel channel) {
+        if (!refusing) {
+            System.getLogger(AdminServer.class.getName())
+                    .log(
+                            Level.WARNING,
+                            "the admin port refuses connections: all " + limits.connections() + " have a request open");
+        }
+        refusing = true;
+        var _ = channel.close();
     }
 
     @Override

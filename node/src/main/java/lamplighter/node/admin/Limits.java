@@ -5,11 +5,11 @@ import java.time.Duration;
 /**
  * What one client of the admin port can cost.
  *
- * @param connections more are closed at once
+ * @param connections at this many, a new one takes the place of the one that has waited longest for a request
  * @param timeout how long a client may take to send a whole request, or to accept a write
  */
 record Limits(int connections, Duration timeout) {
-    static final Limits DEFAULT = new Limits(256, Duration.ofSeconds(30));
+    static final Limits DEFAULT = new Limits(1024, Duration.ofSeconds(30));
 
     static final int REQUEST_LINE_BYTES = 4096;
     static final int HEADER_BYTES = 16 << 10;

@@ -133,9 +133,21 @@ class AdminServerTest {
     }
 
     @Test
-    void connectionsBeyondTheLimitAreClosed() throws IOException {
+    void atTheLimitAnIdleConnectionMakesRoomForAHealthCheck() throws IOException {
         start(new Access(true, null), new Limits(1, Duration.ofMinutes(5)));
-        try (var first = send("GET /healthz HTTP/1.1\r\n\r\n")) {
+        try (var idle = send("GET /healthz HTTP/1.1\r\n\r\n")) {
+            assertThat(idle.getInputStream().read()).isEqualTo('H');
+            try (var check = send("GET /healthz HTTP/1.1\r\n\r\n")) {
+                assertThat(check.getInputStream().read()).isEqualTo('H');
+            }
+            assertThat(idle.getInputStream().readAllBytes()).asString(UTF_8).endsWith("ok\n");
+        }
+    }
+
+    @Test
+    void connectionsBeyondTheLimitAreClosedWhileAllAreInUse() throws IOException {
+        start(new Access(true, null), new Limits(1, Duration.ofMinutes(5)));
+        try (var first = send("GET /stream HTTP/1.1\r\n\r\n")) {
             assertThat(first.getInputStream().read()).isEqualTo('H');
             try (var second = send("")) {
                 assertThat(second.getInputStream().read()).isEqualTo(-1);
