@@ -4,7 +4,8 @@ import com.sun.net.httpserver.HttpHandler;
 
 /**
  * One app while it is awake on this box. {@link #handle} gets each request that the box admitted, on a virtual thread
- * of its own, and the reply leaves the box only while the lease is running.
+ * of its own, and the reply leaves the box only while the lease is running. Close the exchange, on any thread, to end
+ * the reply. One of a stated length also ends if it is complete when the handler returns.
  */
 @FunctionalInterface
 public interface EmbeddedApp extends HttpHandler {
@@ -26,7 +27,7 @@ public interface EmbeddedApp extends HttpHandler {
     interface Factory {
         /**
          * Called at the first request for an app that this box owns and that is not awake. If it throws, requests are
-         * refused for a growing pause.
+         * refused for a growing pause. It is interrupted after 30 s, or when the app is lost.
          */
         EmbeddedApp open(Ownership ownership) throws Exception;
     }

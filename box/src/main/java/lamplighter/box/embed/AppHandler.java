@@ -1,0 +1,69 @@
+package lamplighter.box.embed;
+
+import static java.lang.System.Logger.Level.WARNING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import lamplighter.box.apps.Launcher;
+
+/** Gives an app the requests that bear the box's key. A reply ends when the app ends it, on whichever thread. */
+record AppHandler(EmbeddedApp app, String name, String key) implements HttpHandler {
+    private static final System.Logger LOG = System.getLogger(AppHandler.class.getName());
+
+    @Override
+    public void handle(HttpExchange exchange) throws IOException {
+        List<String> given = exchange.getRequestHeaders().getOrDefault(Launcher.KEY_HEADER, List.of(""));
+        if (!MessageDigest.isEqual(key.getBytes(UTF_8), given.getFirst().getBytes(UTF_8))) {
+            exchange.sendResponseHeaders(403, -1);
+            exchange.close();
+            return;
+        }
+        var body = new CountedBody(exchange.getResponseBody());
+        exchange.setStreams(null, body);
+        try {
+            app.handle(exchange);
+        } catch (RuntimeException | Error e) {
+            // The JDK's server closes the connection without a word for an exception, and leaves it open for an error.
+            LOG.log(WARNING, "app " + name + " failed on a request", e);
+            throw new IOException(e);
+        }
+        if (exchange.getResponseCode() > 0
+                && Long.toString(body.written.get())
+                        .equals(exchange.getResponseHeaders().getFirst("Content-Length"))) {
+            exchange.close();
+        }
+    }
+
+    private static final class CountedBody extends FilterOutputStream {
+        final AtomicLong written = new AtomicLong();
+
+        CountedBody(OutputStream body) {
+            super(body);
+        }
+
+        @Override
+        public void write(int value) throws IOException {
+            out.write(value);
+            written.incrementAndGet();
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+            written.addAndGet(length);
+        }
+
+        /** The inherited one flushes first, which the JDK's stream refuses once it is closed. */
+        @Override
+        public void close() throws IOException {
+            out.close();
+        }
+    }
+}

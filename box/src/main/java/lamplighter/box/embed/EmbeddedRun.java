@@ -1,0 +1,113 @@
+package lamplighter.box.embed;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import lamplighter.node.HostPort;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of an embedded app: {@code open}, its requests, and {@code close}. A thread cannot be killed, so the run is over
+ * only when all of those have returned, and whichever overstays is interrupted. No interrupt comes from a virtual thread,
+ * since the app's own may be using every carrier.
+ */
+final class EmbeddedRun {
+    private static final int BACKLOG = 1024;
+
+    static {
+        // Otherwise the JDK's server makes a small reply wait 40 ms for an acknowledgement.
+        System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
+    }
+
+    private final Duration stopTimeout;
+    private final CompletableFuture<Void> ending = new CompletableFuture<>();
+
+    /** Completes when {@code open} and the handlers have had their time. */
+    private final CompletableFuture<Void> overdue = new CompletableFuture<>();
+
+    private final CompletableFuture<Void> killed = new CompletableFuture<>();
+
+    /** The run's thread, while it is in {@code open}. */
+    private @Nullable Thread opening;
+
+    EmbeddedRun(Duration stopTimeout) {
+        this.stopTimeout = stopTimeout;
+    }
+
+    void stop() {
+        ending.complete(null);
+        afterStopTimeout(() -> overdue.complete(null));
+    }
+
+    void kill() {
+        ending.complete(null);
+        overdue.complete(null);
+        killed.complete(null);
+    }
+
+    /** Returns why the run ended. Call it on a thread of its own. */
+    String live(EmbeddedApp.Factory factory, Ownership ownership, String key, Consumer<String> listening) {
+        try {
+            EmbeddedApp app = open(factory, ownership);
+            try {
+                serve(new AppHandler(app, ownership.app(), key), listening);
+            } finally {
+                // In a planned move it may take as long as it needs to save.
+                Thread closing = Thread.currentThread();
+                var _ = killed.thenRun(() -> afterStopTimeout(closing::interrupt));
+                app.close();
+            }
+            return "closed";
+        } catch (Throwable e) {
+            return "it threw " + e;
+        }
+    }
+
+    private EmbeddedApp open(EmbeddedApp.Factory factory, Ownership ownership) throws Exception {
+        setOpening(Thread.currentThread());
+        var _ = overdue.thenRun(this::interruptOpen);
+        try {
+            return factory.open(ownership);
+        } finally {
+            setOpening(null);
+            var _ = Thread.interrupted();
+        }
+    }
+
+    private synchronized void setOpening(@Nullable Thread thread) {
+        opening = thread;
+    }
+
+    private synchronized void interruptOpen() {
+        if (opening != null) {
+            opening.interrupt();
+        }
+    }
+
+    private void serve(AppHandler handler, Consumer<String> listening) throws IOException {
+        try (ExecutorService handlers = Executors.newVirtualThreadPerTaskExecutor()) {
+            var _ = overdue.thenRun(handlers::shutdownNow);
+            var loopback = InetAddress.getLoopbackAddress();
+            HttpServer server = HttpServer.create(new InetSocketAddress(loopback, 0), BACKLOG, "/", handler);
+            server.setExecutor(handlers);
+            server.start();
+            listening.accept(
+                    new HostPort(loopback.getHostAddress(), server.getAddress().getPort()).toString());
+            ending.join();
+            server.stop(0);
+        }
+    }
+
+    private void afterStopTimeout(Runnable task) {
+        CompletableFuture.delayedExecutor(stopTimeout.toNanos(), NANOSECONDS, Runnable::run)
+                .execute(task);
+    }
+}
