@@ -1,11 +1,7 @@
 package lamplighter.box;
 
-import static java.util.stream.Collectors.toMap;
-
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.ref.WeakReference;
-import java.util.List;
-import java.util.Map;
 import lamplighter.box.apps.HostedApps;
 import lamplighter.node.Meters;
 import lamplighter.node.Node;
@@ -14,9 +10,6 @@ import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Members;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.box.Box;
-import lamplighter.protocol.catalog.Row;
-import lamplighter.protocol.catalog.SlotRows;
-import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.roster.Roster;
 
 /** What a box tells its admin port about itself. */
@@ -26,22 +19,18 @@ final class AdminRoutes {
     private final Node node;
     private final Box box;
     private final HostedApps apps;
-    private final SlotRows catalog;
+    private final HostnameListing hostnames;
 
     /** Weak, because 3,000 members make 300 KB, which an agent that nobody asks should not keep. */
     private WeakReference<Rendered> members = new WeakReference<>(null);
 
     private record Rendered(Roster roster, byte[] json) {}
 
-    record Hostnames(List<Served> hostnames) {}
-
-    record Served(String hostname, String app, long generation) {}
-
     AdminRoutes(Node node, Box box, HostedApps apps) {
         this.node = node;
         this.box = box;
         this.apps = apps;
-        catalog = new SlotRows(node.context());
+        hostnames = new HostnameListing(node.context(), box.gate());
     }
 
     AdminServer addTo(AdminServer server) {
@@ -66,7 +55,7 @@ final class AdminRoutes {
                 .register(node.metrics());
         meters.gauge("roster_epoch", "The newest roster that this node has read.", () ->
                 (double) box.roster().epoch());
-        return server.metrics(node.metrics()).get("/v1/members", this::members).get("/v1/hostnames", this::hostnames);
+        return server.metrics(node.metrics()).get("/v1/members", this::members).get("/v1/hostnames", hostnames::answer);
     }
 
     private void members(Exchange exchange) {
@@ -80,31 +69,5 @@ final class AdminRoutes {
             members = new WeakReference<>(rendered);
         }
         exchange.reply(200, JSON, rendered.json());
-    }
-
-    private void hostnames(Exchange exchange) {
-        node.context().scheduler().execute(() -> {
-            // The answer can run to megabytes, so it is not written on the thread that beats.
-            var _ = catalog.read(generations().keySet()).whenCompleteAsync((rows, failure) -> {
-                if (failure == null) {
-                    exchange.json(200, new Hostnames(served(rows)));
-                } else {
-                    exchange.error(503, "the catalog cannot be read: " + failure.getMessage());
-                }
-            });
-        });
-    }
-
-    /** Asks the gate afresh: the lease may have lapsed while the catalog was being read. */
-    private List<Served> served(List<Row> rows) {
-        Map<Integer, Long> generations = generations();
-        return rows.stream()
-                .filter(row -> generations.getOrDefault(row.slot(), 0L) > row.floor())
-                .map(row -> new Served(row.hostname(), row.app(), generations.getOrDefault(row.slot(), 0L)))
-                .toList();
-    }
-
-    private Map<Integer, Long> generations() {
-        return box.gate().tenures().stream().collect(toMap(Tenure::slot, Tenure::generation));
     }
 }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the hostnames of a box's slots, for its admin endpoint. Serving never depends on it.
  *
  * <p>It reads only when asked, checks the head at most twice a second, and keeps only the rows of the slots last asked
- * for. When the bucket is slow or away, it answers from those. Runs on the protocol thread.
+ * for. When the bucket is slow or away, it answers from those. Its work grows with the hostnames, so
+ * its context must not be that of the thread that beats.
  */
 public final class SlotRows {
     private static final Duration FRESH = Duration.ofMillis(500);
