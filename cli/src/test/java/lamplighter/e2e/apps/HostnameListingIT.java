@@ -36,6 +36,7 @@ class HostnameListingIT {
                                             .toList())
                             .toString());
             Daemon box = cluster.box("a");
+            box.awaitListening();
             await().atMost(Cluster.PATIENCE).until(() -> listed(box) == HOSTNAMES);
             Path thread = protocolThread(box);
             long beating = cpuNanos(thread);
