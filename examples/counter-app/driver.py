@@ -69,6 +69,24 @@ def own_processes() -> set[int]:
     return set(processes({mark_for(os.environ["LAMPLIGHTER_APP"])}))
 
 
+def listens(port: int) -> bool:
+    """Whether the app listens on the port. A connection would not tell it from a program that took the port first."""
+    held = set()
+    for pid in own_processes():
+        try:
+            held |= {os.readlink(file.path) for file in os.scandir(f"/proc/{pid}/fd")}
+        except OSError:
+            continue  # It has exited or closed a file, and gets another look.
+    for table in filter(os.path.exists, ("/proc/net/tcp", "/proc/net/tcp6")):
+        with open(table) as rows:
+            for fields in map(str.split, rows):
+                if fields[3] not in ("st", "0A"):
+                    break  # Listeners come first.
+                if fields[1].endswith(f":{port:04X}") and f"socket:[{fields[9]}]" in held:
+                    return True
+    return False
+
+
 def start() -> None:
     """Starts the app apart from this command, and prints its address once it listens."""
     import socket
@@ -85,7 +103,7 @@ def start() -> None:
     port = int(os.environ["PORT"])
     while app.poll() is None:
         with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) == 0:
+            if probe.connect_ex(("127.0.0.1", port)) == 0 and listens(port):
                 print(f"127.0.0.1:{port}")
                 return
         time.sleep(POLL_S)

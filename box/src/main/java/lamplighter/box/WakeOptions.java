@@ -1,9 +1,7 @@
 package lamplighter.box;
 
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import lamplighter.box.apps.AppMetrics;
 import lamplighter.box.apps.BoxHealth;
@@ -13,9 +11,10 @@ import lamplighter.box.apps.OnDemandApp;
 import lamplighter.box.apps.Preparer;
 import lamplighter.box.apps.StartQueue;
 import lamplighter.box.apps.TrafficThread;
-import lamplighter.box.process.Program;
+import lamplighter.box.process.PrepareRuns;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.Durations;
+import lamplighter.transport.net.EventLoops;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -58,7 +57,8 @@ final class WakeOptions {
             if (!realApps) {
                 throw new IllegalArgumentException("--app-prepare goes only with --app-command or --app-driver");
             }
-            AppOptions.program("util-linux, which --app-prepare needs", "setpriv");
+            List.of("prlimit", "setpriv")
+                    .forEach(tool -> AppOptions.program("util-linux, which --app-prepare needs", tool));
             prepare = AppOptions.program("--app-prepare", prepare);
         }
     }
@@ -66,13 +66,7 @@ final class WakeOptions {
     OnDemandApp.Host host(Launcher launcher, RunnerSettings runner, TrafficThread traffic, AppMetrics metrics)
             throws IOException {
         Duration startTimeout = Duration.ofMillis(runner.startTimeoutMillis());
-        String program = prepare;
-        Preparer preparer = program == null
-                ? null
-                : new Preparer(
-                        (app, ended) -> Program.run(command(program, runner, app), startTimeout, traffic, ended),
-                        prepareLead,
-                        traffic);
+        Preparer preparer = prepare == null ? null : preparer(prepare, runner, traffic);
         var starts = new StartQueue(maxStarts, new IdleCpu(), traffic);
         return new OnDemandApp.Host(
                 launcher,
@@ -85,14 +79,15 @@ final class WakeOptions {
                 metrics);
     }
 
-    /** It runs as the app's user, gets no port, generation or token, and the kernel ends it with the agent. */
-    private static ProcessBuilder command(String program, RunnerSettings runner, String app) {
-        var line = new ArrayList<>(runner.asAppUser(app));
-        line.addAll(List.of("setpriv", "--pdeathsig=KILL", "--", program));
-        var builder = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Program.log());
-        builder.environment().clear();
-        builder.environment().putAll(runner.environment());
-        builder.environment().put("LAMPLIGHTER_APP", app);
-        return builder;
+    private Preparer preparer(String program, RunnerSettings runner, TrafficThread traffic) {
+        var steps = new PrepareRuns(
+                program,
+                runner,
+                new TrafficThread(EventLoops.create("prepare", 1).next()));
+        steps.killLeftovers().join();
+        Preparer.Step step = (app, ended) -> {
+            var _ = steps.run(app, runner.asAppUser(app, 0)).thenAcceptAsync(ended, traffic);
+        };
+        return new Preparer(step, prepareLead, traffic);
     }
 }

@@ -85,14 +85,9 @@ public final class GuardedLauncher implements Launcher {
         return address.endsWith(":" + portsByRun.get(run)) ? null : verdict -> guard.confirm(run, verdict);
     }
 
-    /** A driver's port is held by its container runtime, which the guard cannot tell from a stranger. */
     @Override
     public void confirmListener(int run, Consumer<Boolean> isTheRun) {
-        if (settings.kind() == RunnerSettings.Kind.COMMAND) {
-            guard.confirm(run, isTheRun);
-        } else {
-            isTheRun.accept(true);
-        }
+        guard.confirm(run, isTheRun);
     }
 
     private void complain(String why) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import lamplighter.box.process.Ending;
+import lamplighter.box.process.Orphans;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GuardLink {
     private static final Duration PING_GAP = Duration.ofMillis(500);
+    private static final Duration DEATH_POLL = Duration.ofMillis(2);
 
     /** Counted in pings, not in time, so that a pause of the whole machine is not held against the guard. */
     private static final int MOST_PINGS_UNANSWERED = 6;
@@ -61,6 +63,9 @@ public final class GuardLink {
         this.scheduler = scheduler;
         long freezeMillis = runner == null ? 0 : runner.kind().freezeTime().toMillis();
         outlook = new ToAgent.Outlook(freezeMillis, freezeMillis, Integer.MAX_VALUE, null);
+        if (runner != null && runner.kind() == RunnerSettings.Kind.COMMAND) {
+            Orphans.adoptAsAgent(scheduler);
+        }
         var command = new ArrayList<>(List.of("setsid"));
         command.addAll(guardCommand);
         process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
@@ -209,7 +214,17 @@ public final class GuardLink {
         if (lost.complete(why)) {
             // Until it is dead, it could still start a run that we had looked for in vain.
             process.toHandle().destroyForcibly();
-            var _ = process.onExit().thenRunAsync(this::killApps, scheduler);
+            killAppsOnceItIsDead();
+        }
+    }
+
+    /** Polls, because waiting takes a new thread, and there may be no room for one. */
+    private void killAppsOnceItIsDead() {
+        if (process.isAlive()) {
+            scheduler.after(DEATH_POLL, this::killAppsOnceItIsDead);
+        } else {
+            Orphans.takeForApps();
+            killApps();
         }
     }
 

@@ -101,7 +101,7 @@ final class CommandRunner implements Runner {
             builder.environment().clear();
             builder.environment().putAll(run.environment());
             lastResort.arm();
-            process = builder.start();
+            process = Program.start(builder);
         } catch (IOException e) {
             ended(state, Ending.other("could not be started: " + e.getMessage()));
             return;
@@ -128,6 +128,7 @@ final class CommandRunner implements Runner {
      */
     private List<String> commandLine(Run run) throws IOException {
         var line = new ArrayList<>(processes.open(run.id()));
+        line.addAll(AppLimits.commandLine());
         line.addAll(Priority.lowerProcess(settings.appNice()));
         line.addAll(Priority.lowerNewSession(settings.appNice()));
         line.addAll(run.asUser());

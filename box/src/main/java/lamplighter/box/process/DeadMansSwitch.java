@@ -10,8 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class DeadMansSwitch {
     private static final String NAME = "dead-mans-switch";
 
-    /** It repeats until a pass finds what the last one killed. The youngest die first, so that none is thawed. */
+    /**
+     * It repeats until a pass finds what the last one killed. The youngest die first, so that none is thawed. A shell
+     * that cannot fork exits, and then does the same slowly, by itself.
+     */
     private static final String KILL_MARKED = """
             lowest=$2 highest=$3
             marked() {
@@ -33,12 +36,27 @@ final class DeadMansSwitch {
                     set -- ${stat##*) } && echo "${20} $pid"
                 done | sort -k1,1nr -k2,2nr | cut -d' ' -f2
             }
+            marked_without_a_fork() {
+              pids=
+              for folder in /proc/[0-9]*; do
+                while read -r _ _ what _ mark _; do
+                  [ "$what" = locks ] && [ "$mark" -ge "$lowest" ] && [ "$mark" -le "$highest" ] &&
+                    pids="${folder#/proc/} $pids"
+                done <"$folder/limits"
+              done
+            }
+            marked_quickly() { pids=$(marked) || exit; }
+            kill_all() {
+              killed=
+              while $1; [ "$pids" != "$killed" ]; do
+                kill -KILL $pids
+                killed=$pids
+              done
+            }
             read -r _
-            killed=
-            while pids=$(marked); [ "$pids" != "$killed" ]; do
-              kill -KILL $pids
-              killed=$pids
-            done
+            trap 'kill_all marked_without_a_fork' EXIT
+            kill_all marked_quickly
+            trap - EXIT
             """;
 
     /** A cgroup that has been removed cannot be entered by a process that was just starting. */
@@ -90,8 +108,8 @@ final class DeadMansSwitch {
     private final Set<String> apps = new HashSet<>();
 
     /** A shell that has been stopped must not hold up the guard. */
-    private final Executor writer = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("switch").factory());
+    private final ThreadPoolExecutor writer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("switch").factory());
 
     private @Nullable Process shell;
 
@@ -122,12 +140,13 @@ final class DeadMansSwitch {
         if (ownPath != null) {
             environment.merge("PATH", ownPath, (drivers, own) -> drivers + ":" + own);
         }
+        lastResort.writer.prestartCoreThread(); // There may be no room for it later.
         return lastResort;
     }
 
     void arm() throws IOException {
         if (shell == null || !shell.isAlive()) {
-            shell = command.start();
+            shell = Program.start(command);
             apps.forEach(app -> tell("+ " + app));
         }
     }
@@ -167,10 +186,18 @@ final class DeadMansSwitch {
     void relieveEarlier() {
         ProcessHandle.allProcesses()
                 .filter(process -> shell == null || process.pid() != shell.pid())
-                .filter(process -> process.info()
-                        .arguments()
-                        .filter(arguments -> Collections.indexOfSubList(List.of(arguments), signature) >= 0)
-                        .isPresent())
+                .filter(process -> Collections.indexOfSubList(arguments(process), signature) >= 0)
+                .filter(process -> ProcessStat.sharesOurNetwork((int) process.pid()))
                 .forEach(Program::killTree);
+    }
+
+    static boolean isOne(int pid) {
+        return ProcessHandle.of(pid)
+                .filter(process -> arguments(process).contains(NAME))
+                .isPresent();
+    }
+
+    private static List<String> arguments(ProcessHandle process) {
+        return process.info().arguments().map(List::of).orElse(List.of());
     }
 }

@@ -71,8 +71,12 @@ final class Driver {
     }
 
     private ProcessBuilder command(String verb, Map<String, String> environment) {
-        // A driver may start the app as its own child. Its other calls keep the guard's priority.
-        var line = new ArrayList<>(verb.equals("start") ? Priority.lowerProcess(appNice) : List.of());
+        // A driver may start the app as its own child. Its other calls keep the guard's priority and limits.
+        var line = new ArrayList<String>();
+        if (verb.equals("start")) {
+            line.addAll(AppLimits.commandLine());
+            line.addAll(Priority.lowerProcess(appNice));
+        }
         line.addAll(List.of(program, verb));
         var builder = new ProcessBuilder(line).redirectError(Program.log());
         builder.environment().clear();

@@ -56,11 +56,8 @@ final class DriverListings {
         return trouble;
     }
 
-    /** Makes sure that a listing is under way. */
-    void check() {
-        if (!listing) {
-            share(_ -> {});
-        }
+    boolean isListing() {
+        return listing;
     }
 
     /** Questions share a listing, but only one that began after them. */

@@ -67,7 +67,11 @@ final class DriverRunner implements Runner {
         patrolling = !states.isEmpty() || listings.trouble() != null;
         if (patrolling) {
             scheduler.after(PATROL_GAP, this::patrol);
-            listings.check();
+            if (!listings.isListing()) {
+                List<DriverRun> steady =
+                        states.values().stream().filter(DriverRun::isSteady).toList();
+                listings.share(outcome -> steady.forEach(state -> killIfUnlisted(state, outcome)));
+            }
             timing.rehearseIfDue(states.values());
             states.values().stream().skip(timing.mostToKeep()).forEach(this::giveUp);
         }
@@ -129,11 +133,18 @@ final class DriverRunner implements Runner {
         listings.share(outcome -> {
             DriverRun state = states.get(run);
             boolean listed = state != null && outcome instanceof Done(List<String> apps) && apps.contains(state.app());
-            if (state != null && !listed && outcome instanceof Done && state.isWanted()) {
-                state.kill("the driver no longer lists it");
+            if (state != null) {
+                killIfUnlisted(state, outcome);
             }
             stillRuns.accept(listed);
         });
+    }
+
+    /** It has crashed, and its address is free for another program. */
+    private static void killIfUnlisted(DriverRun state, Driver.Outcome listing) {
+        if (listing instanceof Done(List<String> apps) && !apps.contains(state.app()) && state.isWanted()) {
+            state.kill("the driver no longer lists it");
+        }
     }
 
     @Override

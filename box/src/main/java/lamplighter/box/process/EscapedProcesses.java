@@ -3,8 +3,6 @@ package lamplighter.box.process;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,15 +16,12 @@ import lamplighter.box.process.Linux.Signal;
  * Finds the processes that descend from an app but have left its {@link Enclosure}, as by {@code ulimit -x} or through
  * a login session. Each is put back, or else killed.
  *
- * <p>Descent is the one tie that a process cannot cut, since the guard adopts its apps' orphans. It is not enough by
- * itself: it does not say whose an orphan is, and it ends with the guard.
+ * <p>Descent is the one tie that a process cannot cut, since its {@link Orphans} are adopted. It is not enough by
+ * itself: it does not say whose an orphan is, and it ends with agent and guard.
  */
 final class EscapedProcesses {
     private static final System.Logger LOG = System.getLogger(EscapedProcesses.class.getName());
     private static final int SELF = (int) ProcessHandle.current().pid();
-
-    /** The kernel gives orphans to the main thread, on which the JVM starts no process of its own. */
-    private static final Path MAIN_THREAD = Path.of("/proc/self/task/" + SELF);
 
     private final Linux linux = new Linux();
     private final Enclosure enclosure;
@@ -48,15 +43,8 @@ final class EscapedProcesses {
         this.runsByFirstProcess = runsByFirstProcess;
     }
 
-    /** Call it before the first app starts, in a process whose only children are a runner's. */
-    static void adoptOrphans() {
-        if (!Files.exists(MAIN_THREAD.resolve("children")) || !Linux.becomeSubreaper()) {
-            LOG.log(WARNING, "this kernel cannot show the guard its apps' orphans, so one could get away unnoticed");
-        }
-    }
-
     Findings search() {
-        orphans().forEach(Linux::reap);
+        Orphans.reap();
         List<Integer> all;
         try {
             all = ProcessStat.allIds();
@@ -89,7 +77,8 @@ final class EscapedProcesses {
             }
             ProcessStat eldest = line.getLast();
             Integer firstOf = runsByFirstProcess.get(eldest.pid());
-            if (eldest.parent() != SELF || (firstOf == null && !orphans().contains(eldest.pid()))) {
+            boolean isOrphan = Orphans.ofApps().contains(eldest.pid()) && !DeadMansSwitch.isOne(eldest.pid());
+            if (eldest.parent() != SELF || (firstOf == null && !isOrphan)) {
                 settled.add(pid);
                 return false;
             }
@@ -125,9 +114,5 @@ final class EscapedProcesses {
             next = stat.parent();
         }
         return line;
-    }
-
-    private static List<Integer> orphans() {
-        return ProcessStat.children(MAIN_THREAD);
     }
 }

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 
 /** The few system calls that the JDK lacks. The numbers hold on x86-64 and AArch64, from Linux 5.3. One thread only. */
 final class Linux {
+    private static final int RLIMIT_NPROC = 6;
     private static final int RLIMIT_LOCKS = 10;
     private static final long PIDFD_SEND_SIGNAL = 424;
     private static final long PIDFD_OPEN = 434;
@@ -69,7 +70,7 @@ final class Linux {
 
     /** The process's hard limit on file locks; empty if the process is gone or is another user's. */
     OptionalLong lockLimit(int pid) {
-        return prlimit(pid, MemorySegment.NULL, struct)
+        return prlimit(pid, RLIMIT_LOCKS, MemorySegment.NULL, struct)
                 ? OptionalLong.of(struct.getAtIndex(JAVA_LONG, 1))
                 : OptionalLong.empty();
     }
@@ -77,7 +78,17 @@ final class Linux {
     void trySetLockLimit(int pid, long limit) {
         struct.setAtIndex(JAVA_LONG, 0, limit);
         struct.setAtIndex(JAVA_LONG, 1, limit);
-        prlimit(pid, struct, MemorySegment.NULL);
+        prlimit(pid, RLIMIT_LOCKS, struct, MemorySegment.NULL);
+    }
+
+    /** How many processes and threads this one's user may have before it can start no more; empty for any number. */
+    static OptionalLong processLimit() {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+            return prlimit(0, RLIMIT_NPROC, MemorySegment.NULL, limits) && limits.get(JAVA_LONG, 0) >= 0
+                    ? OptionalLong.of(limits.get(JAVA_LONG, 0))
+                    : OptionalLong.empty();
+        }
     }
 
     /** Overwrites the value where the kernel put it, which is what {@code /proc/PID/environ} shows. */
@@ -216,9 +227,9 @@ final class Linux {
         }
     }
 
-    private static boolean prlimit(int pid, MemorySegment wanted, MemorySegment current) {
+    private static boolean prlimit(int pid, int resource, MemorySegment wanted, MemorySegment current) {
         try {
-            return (int) PRLIMIT.invokeExact(pid, RLIMIT_LOCKS, wanted, current) == 0;
+            return (int) PRLIMIT.invokeExact(pid, resource, wanted, current) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

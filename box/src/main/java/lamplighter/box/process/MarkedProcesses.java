@@ -29,6 +29,8 @@ import lamplighter.box.process.Linux.Signal;
  * 2.4.25. The kernel copies it through fork and exec, a new session, a new parent, a new user and an emptied
  * environment, and it outlives both agent and guard. The mark is a set bit, 38 bits that stand for the box, and the 24
  * bits of the run's id. A process without one of this box's marks is never signalled.
+ *
+ * <p>The box's bits depend on its network namespace, since one endpoint may be two fleets' stores in two namespaces.
  */
 final class MarkedProcesses implements Enclosure {
     private static final Pattern LOCK_LIMIT = Pattern.compile("Max file locks +\\S+ +([0-9]{19}) ");
@@ -39,14 +41,23 @@ final class MarkedProcesses implements Enclosure {
 
     private final Linux linux = new Linux();
     private final long boxBits;
+
+    /** Agents up to 0.4.0 left the namespace out, and their leftovers count where the process shares ours. */
+    private final long plainBoxBits;
+
     private final boolean appsAreRoot;
 
     MarkedProcesses(String boxIdentity, boolean appsAreRoot) {
         this.appsAreRoot = appsAreRoot;
         linux.checkSignals();
+        boxBits = bitsFor(boxIdentity + ProcessStat.ownNetwork());
+        plainBoxBits = bitsFor(boxIdentity);
+    }
+
+    private static long bitsFor(String boxIdentity) {
         try {
             byte[] hash = MessageDigest.getInstance("SHA-256").digest(boxIdentity.getBytes(UTF_8));
-            boxBits = ((ByteBuffer.wrap(hash).getLong() >>> 2) | (1L << 62)) & ~RUN_BITS;
+            return ((ByteBuffer.wrap(hash).getLong() >>> 2) | (1L << 62)) & ~RUN_BITS;
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
@@ -186,6 +197,13 @@ final class MarkedProcesses implements Enclosure {
     }
 
     private long readMark(int pid) throws IOException {
+        long limit = readLimit(pid);
+        return (limit & ~RUN_BITS) == plainBoxBits && ProcessStat.sharesOurNetwork(pid)
+                ? boxBits | (limit & RUN_BITS)
+                : limit;
+    }
+
+    private long readLimit(int pid) throws IOException {
         var limit = linux.lockLimit(pid);
         if (limit.isPresent()) {
             return limit.getAsLong() == VANISHED ? UNMARKED : limit.getAsLong();

@@ -25,15 +25,20 @@ final class Pipe implements AutoCloseable {
     Pipe(Consumer<InputStream> reader) throws IOException {
         int[] ends = Linux.pipe();
         writeEnd = ends[1];
+        InputStream opened = null;
         try {
             // Only a process that has the pipe, or may trace one that has, can name it.
             Files.setPosixFilePermissions(path(writeEnd), PosixFilePermissions.fromString("rw--w--w-"));
             var input =
                     new BufferedInputStream(new FileInputStream(path(ends[0]).toFile()));
+            opened = input;
             Thread.ofPlatform().daemon().name("output").stackSize(STACK_BYTES).start(() -> reader.accept(input));
-        } catch (IOException e) {
+        } catch (IOException | OutOfMemoryError e) { // The latter, if there is no room for a thread.
             close();
-            throw e;
+            if (opened != null) {
+                opened.close();
+            }
+            throw new IOException(e.getMessage(), e);
         } finally {
             Linux.close(ends[0]);
         }

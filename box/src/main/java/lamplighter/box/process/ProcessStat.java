@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,6 +62,24 @@ record ProcessStat(int pid, String name, int parent, long startTicks) {
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
                 .flatMap(child -> Stream.concat(Stream.of(child), descendants(child).stream()))
                 .toList();
+    }
+
+    /** Names this process's network namespace. */
+    static String ownNetwork() {
+        try {
+            return Files.readSymbolicLink(Path.of("/proc/self/ns/net")).toString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Each namespace has its own such file, which unlike {@code ns/net} any user may look at. */
+    static boolean sharesOurNetwork(int pid) {
+        try {
+            return Files.isSameFile(Path.of("/proc/" + pid + "/net/dev"), Path.of("/proc/self/net/dev"));
+        } catch (IOException gone) {
+            return false;
+        }
     }
 
     /** Every process, highest id first: apps are mostly younger than the rest of the machine. */

@@ -55,7 +55,7 @@ public final class Program {
             ProcessBuilder builder, Duration timeout, Scheduler scheduler, Consumer<Optional<String>> ended) {
         Process process;
         try {
-            process = builder.start();
+            process = start(builder);
             process.getOutputStream().close();
         } catch (IOException e) {
             scheduler.execute(() -> ended.accept(Optional.of("could not be run: " + e.getMessage())));
@@ -72,6 +72,15 @@ public final class Program {
         };
         var _ = process.onExit().thenRunAsync(exited, scheduler);
         return () -> killTree(process.toHandle());
+    }
+
+    /** The JDK needs a thread to wait for each process, and throws an {@link Error} when there is no room for one. */
+    static Process start(ProcessBuilder builder) throws IOException {
+        try {
+            return builder.start();
+        } catch (OutOfMemoryError noThread) {
+            throw new IOException(noThread.getMessage(), noThread);
+        }
     }
 
     static void killTree(ProcessHandle process) {

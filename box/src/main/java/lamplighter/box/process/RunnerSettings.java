@@ -6,7 +6,6 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +46,6 @@ public record RunnerSettings(
         return user == null ? List.of() : user.commandLine(port, () -> APP_IDS.of(app));
     }
 
-    /** The same for a program that works for the app outside any run, at an app's priority. */
-    public List<String> asAppUser(String app) {
-        return Stream.concat(Priority.lowerProcess(appNice).stream(), asAppUser(app, 0).stream())
-                .toList();
-    }
-
     /** Readies the guard's process to watch over these apps, and says how it will. */
     public void takeCharge() {
         Priority.raiseGuard();
@@ -60,7 +53,7 @@ public record RunnerSettings(
             return;
         }
         Priority.raiseSession(true);
-        EscapedProcesses.adoptOrphans();
+        Orphans.adoptAsGuard();
         LOG.log(INFO, cgroup != null ? "each app gets a cgroup under " + cgroup : "apps are tracked without cgroups");
         if (user != null && user.kind() == AppUser.Kind.GROUP_PER_APP) {
             LOG.log(

@@ -181,6 +181,15 @@ class GuardedDriverTest {
     }
 
     @Test
+    void crashIsNoticedWithoutARequest() throws Exception {
+        wakeShop();
+
+        Files.delete(folder.resolve("running/shop"));
+
+        eventually("it is gone", () -> "the driver no longer lists it".equals(fixture.gone.get(1)));
+    }
+
+    @Test
     void manyAppsAreFrozenSixteenAtATimeAndSoonEnough() throws Exception {
         Files.createDirectory(folder.resolve("busy"));
         before("freeze", "touch busy/$$; ls busy | wc -l >>widths; sleep 0.6; rm busy/$$");

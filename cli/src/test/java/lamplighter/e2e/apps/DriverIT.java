@@ -216,6 +216,18 @@ class DriverIT {
         edge.served("shop.test");
     }
 
+    @Test
+    void aProgramThatTakesAnAppsPortAsItStartsGetsNoRequest() throws IOException {
+        startBox("""
+                if [ "$1" = start ] && mkdir once; then
+                  LAMPLIGHTER_APP=stranger "$DRIVER_PROGRAM" >/dev/null 2>&1 &
+                  until python3 -c "import socket; socket.create_connection(('127.0.0.1', $PORT))" 2>/dev/null; do :; done
+                fi
+                """);
+
+        assertThat(edge.served("shop.test").path("app").asText()).isEqualTo("shop.test");
+    }
+
     private static void run(String... command) throws Exception {
         assertThat(new ProcessBuilder(command).inheritIO().start().waitFor()).isZero();
     }
@@ -241,14 +253,14 @@ class DriverIT {
                 Probe.PATH);
     }
 
-    private static void killAgentAndGuard(Daemon box) {
+    static void killAgentAndGuard(Daemon box) {
         List<ProcessHandle> both = List.of(box.process().toHandle(), guardOf(box));
         Daemon.signal("STOP", both);
         Daemon.signal("KILL", both);
         box.process().onExit().join();
     }
 
-    private static ProcessHandle guardOf(Daemon box) {
+    static ProcessHandle guardOf(Daemon box) {
         return box.process()
                 .children()
                 .filter(child -> child.info().commandLine().orElse("").contains(" guard "))
@@ -256,7 +268,7 @@ class DriverIT {
                 .orElseThrow();
     }
 
-    private static long switchOf(Daemon box) {
+    static long switchOf(Daemon box) {
         return guardOf(box)
                 .children()
                 .filter(child -> child.info().commandLine().orElse("").contains("dead-mans-switch"))

@@ -1,0 +1,58 @@
+package lamplighter.box.process;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import lamplighter.protocol.time.Scheduler;
+
+/**
+ * The descendants of this process whose parents have died. The guard adopts its apps', and the agent the guard's, so a
+ * process that has left its app stays within reach for as long as either lives.
+ */
+public final class Orphans {
+    private static final System.Logger LOG = System.getLogger(Orphans.class.getName());
+    private static final Duration REAP_GAP = Duration.ofSeconds(10);
+
+    /** The kernel gives orphans to the main thread, on which the JVM starts no process of its own. */
+    private static final Path MAIN_THREAD =
+            Path.of("/proc/self/task/" + ProcessHandle.current().pid());
+
+    private static volatile boolean areApps;
+
+    private Orphans() {}
+
+    /** Call it before the first app starts, in a process whose only children are a runner's. */
+    static void adoptAsGuard() {
+        if (!Files.exists(MAIN_THREAD.resolve("children")) || !Linux.becomeSubreaper()) {
+            LOG.log(WARNING, "this kernel cannot show the guard its apps' orphans, so one could get away unnoticed");
+        }
+        takeForApps();
+    }
+
+    /** Until the guard is lost, they are what the agent's other programs leave behind, and are only cleared away. */
+    public static void adoptAsAgent(Scheduler scheduler) {
+        if (Linux.becomeSubreaper()) {
+            keepReaping(scheduler);
+        }
+    }
+
+    public static void takeForApps() {
+        areApps = true;
+    }
+
+    static List<Integer> ofApps() {
+        return areApps ? ProcessStat.children(MAIN_THREAD) : List.of();
+    }
+
+    static void reap() {
+        ProcessStat.children(MAIN_THREAD).forEach(Linux::reap);
+    }
+
+    private static void keepReaping(Scheduler scheduler) {
+        reap();
+        scheduler.after(REAP_GAP, () -> keepReaping(scheduler));
+    }
+}

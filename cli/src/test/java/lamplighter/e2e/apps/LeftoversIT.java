@@ -1,0 +1,120 @@
+package lamplighter.e2e.apps;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A box ends every process that is its own, and no other. */
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class LeftoversIT {
+    @TempDir
+    Path dir;
+
+    private Cluster cluster;
+    private Probe probe;
+    private Daemon edge;
+
+    @BeforeEach
+    void aFleetWithNoBox() throws IOException {
+        probe = new Probe(dir);
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+        cluster = Cluster.start(dir);
+        cluster.ok("cluster", "set", "rebalance=off");
+        cluster.ok("hosts", "add", "shop.test");
+        edge = cluster.edge("e");
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void theChildOfAPrepareStepEndsWithItsAgent() throws IOException {
+        Path prepare = script("prepare", "sh -c 'echo $$ >download; exec sleep 600'; exit");
+        String[] flags = probe.boxFlags("--app-prepare=" + prepare, "--start-timeout=10m");
+        cluster.box("a", flags);
+        edge.served("shop.test");
+        Daemon heir = cluster.box("b", flags);
+        cluster.awaitSettled(2);
+        await().pollDelay(Duration.ofSeconds(3)).until(() -> true); // A beat names the app.
+        cluster.run("drain", "a");
+        long download = pidIn("download");
+
+        heir.kill();
+
+        Probe.awaitGone(List.of(download));
+    }
+
+    @Test
+    void aProcessThatShedsItsMarkAsTheGuardDiesIsKilledByTheAgent() throws IOException {
+        Path app = script("app", """
+                (until [ -e go ]; do sleep 0.05; done; exec prlimit --locks=9:9 sh -c 'echo $$ >escaped; exec sleep 600') &
+                exec ./probe.py
+                """);
+        String[] flags = probe.boxFlags();
+        flags[0] = "--app-command=" + app;
+        Daemon box = cluster.box("a", flags);
+        edge.served("shop.test");
+        ProcessHandle guard = DriverIT.guardOf(box);
+        Daemon.signal("STOP", List.of(box.process().toHandle(), guard));
+        Files.createFile(dir.resolve("go"));
+        long escaped = pidIn("escaped");
+
+        guard.destroyForcibly();
+        box.signal("CONT");
+
+        Probe.awaitGone(List.of(escaped));
+    }
+
+    @Test
+    void aBoxOfTheSameNameAndEndpointInAnotherNetworkNamespaceLeavesTheAppsAlone() throws Exception {
+        assumeTrue(new ProcessBuilder("unshare", "-nm", "true").start().waitFor() == 0, "no namespace can be made");
+        Daemon box = cluster.box("a", probe.boxFlags());
+        long app = edge.served("shop.test").path("pid").asLong();
+        Path otherFleet = script("other-fleet", """
+                python3 -c 'import fcntl, socket, struct
+                fcntl.ioctl(socket.socket(), 0x8914, struct.pack("16sH22x", b"lo", 0x41))' # Sets loopback up.
+                mount -t tmpfs tmpfs a
+                "$1" store --listen "${LAMPLIGHTER_ENDPOINT#http://}" --data "$PWD/other-store" &
+                until "$1" init; do sleep 0.5; done
+                "$1" hosts add other.test
+                exec "$@"
+                """);
+
+        cluster.boxUnder(List.of("unshare", "-nm", otherFleet.toString()), "a", probe.boxFlags());
+
+        await().atMost(PATIENCE).until(() -> box.log().split("claimed slot", -1).length > 2);
+        await().during(Duration.ofSeconds(2)).atMost(PATIENCE).until(() -> Probe.isAlive(app));
+        assertThat(edge.served("shop.test").path("pid").asLong()).isEqualTo(app);
+    }
+
+    private Path script(String name, String text) throws IOException {
+        Path file = Files.writeString(dir.resolve(name), "#!/bin/sh\n" + text + "\n");
+        return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    private long pidIn(String name) throws IOException {
+        Path file = dir.resolve(name);
+        await().atMost(PATIENCE).until(() -> Files.exists(file) && Files.size(file) > 0);
+        return Long.parseLong(Files.readString(file).strip());
+    }
+}
