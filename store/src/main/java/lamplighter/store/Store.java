@@ -46,7 +46,7 @@ public final class Store implements AutoCloseable {
         Committer committer = null;
         try {
             committer = Committer.start(disk, config.auditLog(), config.clock(), failure::complete);
-            var service = new Service(config, new Buckets(disk, committer, config.clock()));
+            var service = new Service(config, new Buckets(disk, committer));
             var server = HttpServer.start(config.listen(), service, config.limits(), config.clock());
             return new Store(config.listen().getHostString(), disk, committer, server, failure);
         } catch (IOException e) {

@@ -71,6 +71,8 @@ class WireTest extends RunningStore {
                 "/k",
                 "a//k",
                 "a%5Ck",
+                "a/",
+                "a%C2%85",
                 "a%00k",
                 "a%0Ak",
                 "%C0%AF",

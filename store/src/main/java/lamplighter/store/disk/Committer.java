@@ -1,6 +1,7 @@
 package lamplighter.store.disk;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -55,6 +56,16 @@ public final class Committer implements AutoCloseable {
         var pending = new Pending(write, new CompletableFuture<>());
         queue.add(pending);
         return pending.outcome();
+    }
+
+    /** Blocks until the bucket is on disk. A failure is reported as any other failed write is, and thrown. */
+    public void createBucket(String name) {
+        try {
+            disk.createBucket(name, clock.instant().getEpochSecond());
+        } catch (UncheckedIOException e) {
+            onFailure.accept(e);
+            throw e;
+        }
     }
 
     private void run() {

@@ -22,7 +22,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * Buckets and objects in RocksDB. Every write is synced, and RocksDB shows a batch to readers only after its sync, so
- * nothing that was read can be lost. Any thread may read; objects change only through the {@link Committer}.
+ * nothing that was read can be lost. Any thread may read; buckets and objects change only through the {@link Committer}.
  *
  * <p>An object is two records, changed together: its {@link Entry} and the whole {@link StoredObject}. Listings and
  * conditions therefore never load a body.
@@ -30,6 +30,7 @@ import org.rocksdb.WriteOptions;
 public final class Disk implements AutoCloseable {
     private static final byte[] AUDIT_TAIL = {'a'};
     private static final String BUCKETS = "b";
+    private static final byte[] COMMITS = {'c'};
     private static final String DATA = "d";
     private static final String ENTRIES = "e";
 
@@ -40,8 +41,10 @@ public final class Disk implements AutoCloseable {
     private final RocksDB db;
     private final WriteOptions synced = new WriteOptions().setSync(true);
     private final SortedMap<String, Long> buckets = new ConcurrentSkipListMap<>();
+    private final CommitMark mark;
+    private long commits;
 
-    private Disk(Rocks rocks) {
+    private Disk(Rocks rocks, Path directory) throws IOException, RocksDBException {
         this.rocks = rocks;
         this.db = rocks.db();
         byte[] prefix = bytes(BUCKETS);
@@ -51,14 +54,25 @@ public final class Disk implements AutoCloseable {
                         text(cursor.key(), prefix.length),
                         ByteBuffer.wrap(cursor.value()).getLong());
             }
+            cursor.status(); // A failed read must not look like the last bucket.
         }
+        byte[] count = db.get(COMMITS);
+        commits = count == null ? 0 : ByteBuffer.wrap(count).getLong();
+        mark = CommitMark.open(directory, commits);
     }
 
     public static Disk open(Path directory) throws IOException {
+        Rocks rocks;
         try {
-            return new Disk(Rocks.open(Files.createDirectories(directory)));
+            rocks = Rocks.open(Files.createDirectories(directory));
         } catch (RocksDBException | IOException e) {
             throw new IOException("cannot open the data in " + directory + " (is another store using it?): " + e, e);
+        }
+        try {
+            return new Disk(rocks, directory);
+        } catch (RocksDBException | IOException e) {
+            rocks.close();
+            throw new IOException("cannot use the data in " + directory + ": " + e.getMessage(), e);
         }
     }
 
@@ -67,16 +81,14 @@ public final class Disk implements AutoCloseable {
         return Collections.unmodifiableSortedMap(buckets);
     }
 
-    public synchronized void createBucket(String name, long second) {
+    synchronized void createBucket(String name, long second) {
         if (buckets.containsKey(name)) {
             return;
         }
-        try {
-            db.put(
-                    synced,
-                    bytes(BUCKETS + name),
-                    ByteBuffer.allocate(Long.BYTES).putLong(second).array());
-        } catch (RocksDBException e) {
+        try (var batch = new WriteBatch()) {
+            batch.put(bytes(BUCKETS + name), bytes(second));
+            save(batch);
+        } catch (RocksDBException | IOException e) {
             throw failed(e);
         }
         buckets.put(name, second);
@@ -133,7 +145,7 @@ public final class Disk implements AutoCloseable {
         return new Page(items, groups, null);
     }
 
-    /** Stores the present objects, deletes the empty ones and saves the audit tail, atomically and with one sync. */
+    /** Stores the present objects, deletes the empty ones and saves the audit tail, atomically. */
     void commit(Map<Address, Optional<StoredObject>> changes, byte[] auditTail) {
         try (var batch = new WriteBatch()) {
             for (var change : changes.entrySet()) {
@@ -153,10 +165,16 @@ public final class Disk implements AutoCloseable {
                 }
             }
             batch.put(AUDIT_TAIL, auditTail);
-            db.write(synced, batch);
-        } catch (RocksDBException e) {
+            save(batch);
+        } catch (RocksDBException | IOException e) {
             throw failed(e);
         }
+    }
+
+    private synchronized void save(WriteBatch batch) throws RocksDBException, IOException {
+        batch.put(COMMITS, bytes(++commits));
+        db.write(synced, batch);
+        mark.advanceTo(commits);
     }
 
     byte[] auditTail() {
@@ -169,6 +187,11 @@ public final class Disk implements AutoCloseable {
     public void close() {
         synced.close();
         rocks.close();
+        try {
+            mark.close();
+        } catch (IOException e) {
+            throw failed(e);
+        }
     }
 
     private byte @Nullable [] read(byte[] key) {
@@ -179,7 +202,7 @@ public final class Disk implements AutoCloseable {
         }
     }
 
-    private static UncheckedIOException failed(RocksDBException cause) {
+    private static UncheckedIOException failed(Exception cause) {
         return new UncheckedIOException(new IOException(cause.getMessage(), cause));
     }
 
@@ -189,6 +212,10 @@ public final class Disk implements AutoCloseable {
 
     private static byte[] bytes(String text) {
         return text.getBytes(UTF_8);
+    }
+
+    private static byte[] bytes(long number) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
     }
 
     private static String text(byte[] key, int from) {

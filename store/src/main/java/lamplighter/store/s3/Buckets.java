@@ -10,7 +10,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Date;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -25,12 +24,10 @@ import lamplighter.store.disk.Write;
 public final class Buckets {
     private final Disk disk;
     private final Committer committer;
-    private final InstantSource clock;
 
-    public Buckets(Disk disk, Committer committer, InstantSource clock) {
+    public Buckets(Disk disk, Committer committer) {
         this.disk = disk;
         this.committer = committer;
-        this.clock = clock;
     }
 
     /** Calls {@code reserve}, which may refuse by throwing, with the size of any object or page that it will send. */
@@ -40,7 +37,7 @@ public final class Buckets {
             return switch (operation) {
                 case Operation.ListBuckets _ -> completedFuture(Listings.buckets(disk.buckets()));
                 case Operation.CreateBucket(String bucket) -> {
-                    disk.createBucket(bucket, clock.instant().getEpochSecond());
+                    committer.createBucket(bucket);
                     yield completedFuture(empty(HttpResponseStatus.OK));
                 }
                 case Operation.HeadBucket(String bucket) -> {

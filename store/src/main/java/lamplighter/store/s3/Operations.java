@@ -37,6 +37,8 @@ final class Operations {
             "if-unmodified-since",
             "if-range",
             "x-amz-copy-source",
+            "x-amz-if-match-last-modified-time",
+            "x-amz-if-match-size",
             "x-amz-object-lock-mode",
             "x-amz-server-side-encryption",
             "x-amz-server-side-encryption-customer-algorithm",

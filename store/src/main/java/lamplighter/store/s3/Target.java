@@ -21,7 +21,7 @@ record Target(String path, String bucket, String key, Map<String, String> query)
     private static final Pattern BUCKET = Pattern.compile("(?!.*\\.\\.)[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]");
     private static final Pattern HOST = Pattern.compile("([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+])(?::[0-9]{1,5})?");
     private static final Pattern TRICK =
-            Pattern.compile("^/|//|(?:^|/)\\.\\.?(?:/|\\z)|[\\\\\\p{Cntrl}\\uFFFE\\uFFFF]");
+            Pattern.compile("^/|/(?:/|\\z)|(?:^|/)\\.\\.?(?:/|\\z)|[\\\\\\p{Cc}\\uFFFE\\uFFFF]");
 
     /** A host under {@code domain} names a bucket; with any other host, the path's first segment does. */
     static Target parse(String host, String uri, String domain) {

@@ -2,10 +2,13 @@ package lamplighter.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -21,6 +25,8 @@ import net.jqwik.api.constraints.AlphaChars;
 import net.jqwik.api.constraints.CharRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskTest {
     private static final Comparator<String> BY_BYTES =
@@ -95,6 +101,81 @@ class DiskTest {
         return random.ints(random.nextInt(maxLength + 1), 0, letters.size())
                 .mapToObj(letters::get)
                 .collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a bit flips in the middle", "a bit flips in the last write", "it is cut", "it is deleted"})
+    void aLogThatHasLostAcknowledgedWritesIsRefusedAtEveryStart(String damage) throws IOException {
+        writeObjects();
+        Path log = largest(".log");
+        switch (damage) {
+            case "a bit flips in the middle" -> flip(log, Files.size(log) / 2);
+            case "a bit flips in the last write" -> flip(log, Files.size(log) - 1);
+            case "it is cut" -> Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 1000));
+            default -> Files.delete(log);
+        }
+
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> Disk.open(directory)).hasMessageContaining("has lost acknowledged writes");
+        }
+        Files.delete(directory.resolve("ACKNOWLEDGED"));
+        try (var disk = Disk.open(directory)) {
+            assertThat(disk.entry(new Address("demo", "99"))).isNull();
+        }
+    }
+
+    @Test
+    void aWriteThatWasTornBeforeItsAcknowledgementIsDropped() throws IOException {
+        writeObjects();
+        Path log = largest(".log");
+        byte[] firstRecordCutShort = Arrays.copyOf(Files.readAllBytes(log), 20);
+        Files.write(log, firstRecordCutShort, StandardOpenOption.APPEND);
+
+        try (var disk = Disk.open(directory)) {
+            assertThat(disk.entry(new Address("demo", "99"))).isNotNull();
+        }
+    }
+
+    @Test
+    void aDamagedTableDoesNotHideTheBuckets() throws IOException {
+        writeObjects();
+        Disk.open(directory).close(); // Turns the log into a table.
+        flip(largest(".sst"), 10);
+
+        assertThatThrownBy(() -> Disk.open(directory)).hasMessageContaining("checksum");
+    }
+
+    @Test
+    void aBucketThatCannotBeSavedStopsTheStore() throws IOException {
+        Path mark = Files.createSymbolicLink(directory.resolve("ACKNOWLEDGED"), Path.of("/dev/full"));
+        var failure = new CompletableFuture<Throwable>();
+        try (var disk = Disk.open(mark.getParent());
+                var committer = Committer.start(disk, null, InstantSource.system(), failure::complete)) {
+            assertThatThrownBy(() -> committer.createBucket("demo")).isSameAs(failure.getNow(null));
+        }
+    }
+
+    private void writeObjects() throws IOException {
+        try (var disk = Disk.open(directory)) {
+            disk.createBucket("demo", 0);
+            for (int i = 0; i < 100; i++) {
+                disk.commit(Map.of(new Address("demo", "" + i), Optional.of(CONTENT.stamped(i))), new byte[0]);
+            }
+        }
+    }
+
+    private Path largest(String suffix) throws IOException {
+        try (var files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+
+    private static void flip(Path file, long at) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) at] ^= 1;
+        Files.write(file, bytes);
     }
 
     @Test
