@@ -16,6 +16,7 @@ import lamplighter.node.Role;
 import lamplighter.node.Signals;
 import lamplighter.node.admin.AdminOptions;
 import lamplighter.node.admin.AdminServer;
+import lamplighter.node.doctor.StoreCheck;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.s3.S3Config;
 import lamplighter.transport.tls.Identity;
@@ -99,7 +100,15 @@ public final class EdgeCommand implements Callable<Integer> {
                     Level.INFO,
                     "edge %s listens on %s for up to %d connections; its status page is http://%s/"
                             .formatted(name, address, proxy.limits().connections(), adminAddress));
-            stop.join();
+            var unfit = new CompletableFuture<String>();
+            if (!bucket.allowsUnsafeStore()) {
+                var _ = StoreCheck.ofEdge(writer.context())
+                        .thenAccept(objection -> objection.ifPresent(unfit::complete));
+            }
+            CompletableFuture.anyOf(stop, unfit).join();
+            if (unfit.isDone()) {
+                throw new IllegalStateException(unfit.join());
+            }
             log.log(Level.INFO, "draining");
             if (!edge.drain(drainTimeout)) {
                 log.log(Level.WARNING, "closing the connections left after " + Durations.format(drainTimeout));

@@ -10,10 +10,14 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 /**
  * What a bucket does to the cluster's objects as they age.
  *
- * @param keepsOldVersions versioning is on, and no rule expires the old versions of every object
+ * @param keepsOldVersions versioning is on, and the rules do not soon remove every object's old versions, and the markers
+ *     of deleted ones
  * @param losesObjects the prefixes of the rules that expire or archive current objects
  */
 public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
+    /** A beat makes 57,000 versions a day, and S3 throttles a key that has millions. */
+    public static final int MOST_NONCURRENT_DAYS = 14;
+
     /** Storage classes from which an object must be restored before it can be read. */
     private static final List<String> ARCHIVES = List.of("GLACIER", "DEEP_ARCHIVE");
 
@@ -25,11 +29,14 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
         List<XmlElement> rules = document(lifecycle).getElementsByName("Rule").stream()
                 .filter(rule -> text(rule, "Status").equals("Enabled") && !selectsBy(rule, "Tag"::equals))
                 .toList();
-        boolean expiresVersions = rules.stream()
-                .anyMatch(rule -> clusterPrefix.startsWith(prefix(rule))
-                        && !selectsBy(rule, name -> name.startsWith("ObjectSize"))
-                        && !text(rule, "NoncurrentVersionExpiration", "NoncurrentDays")
-                                .isEmpty());
+        List<XmlElement> covering = rules.stream()
+                .filter(rule -> clusterPrefix.startsWith(prefix(rule))
+                        && !selectsBy(rule, name -> name.startsWith("ObjectSize")))
+                .toList();
+        boolean expiresVersions = covering.stream().anyMatch(Retention::soonExpiresVersions)
+                && covering.stream()
+                        .anyMatch(rule -> text(rule, "Expiration", "ExpiredObjectDeleteMarker")
+                                .equals("true"));
         return new Retention(
                 text(document(versioning), "Status").equals("Enabled") && !expiresVersions,
                 rules.stream()
@@ -60,6 +67,11 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
             element = children.getFirst();
         }
         return element.textContent();
+    }
+
+    private static boolean soonExpiresVersions(XmlElement rule) {
+        String days = text(rule, "NoncurrentVersionExpiration", "NoncurrentDays");
+        return days.matches("[0-9]{1,9}") && Integer.parseInt(days) <= MOST_NONCURRENT_DAYS;
     }
 
     private static boolean removesCurrentObjects(XmlElement rule) {

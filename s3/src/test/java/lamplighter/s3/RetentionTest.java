@@ -7,14 +7,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionTest {
-    private static final String OLD =
+    private static final String VERSIONS =
             "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>";
+    private static final String MARKERS =
+            "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>";
+    private static final String OLD = VERSIONS + MARKERS;
     private static final String CURRENT = "<Expiration><Days>30</Days></Expiration>";
     private static final String ON = "<Status>Enabled</Status>";
 
     @ParameterizedTest
     @CsvSource({
         "Enabled, '', true, false",
+        "Enabled, " + ON + VERSIONS + ", true, false",
+        "Enabled, " + ON + MARKERS
+                + "<NoncurrentVersionExpiration><NoncurrentDays>365</NoncurrentDays></NoncurrentVersionExpiration>, true, false",
         "Suspended, '', false, false",
         "Enabled, " + ON + "<Filter/>" + OLD + ", false, false",
         "Enabled, " + ON + "<Prefix>prod/</Prefix>" + OLD + ", false, false",
@@ -25,8 +31,7 @@ class RetentionTest {
         "'', " + ON + "<Filter><And><Prefix>prod/apps/1</Prefix></And></Filter>" + CURRENT + ", false, true",
         "'', " + ON + CURRENT + ", false, true",
         "'', " + ON + "<Transition><StorageClass>GLACIER</StorageClass></Transition>, false, true",
-        "'', " + ON
-                + "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>, false, false"
+        "'', " + ON + MARKERS + ", false, false"
     })
     void onlyRulesThatCoverTheClustersObjectsCount(String versioning, String rule, boolean piles, boolean loses) {
         var retention = Retention.parse(

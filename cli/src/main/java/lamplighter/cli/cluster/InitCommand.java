@@ -40,7 +40,7 @@ public final class InitCommand extends ReportingCommand {
             });
         }
         createBucket();
-        List<Finding> findings = new Doctor(node(), Clock.systemUTC()).examine();
+        List<Finding> findings = new Doctor(node(), Clock.systemUTC(), allowsUnsafeStore()).examine();
         findings.stream()
                 .filter(finding -> finding.verdict() != Finding.Verdict.OK)
                 .forEach(err()::println);

@@ -106,6 +106,10 @@ public abstract class OperatorCommand implements Callable<Integer> {
         return bucket.location();
     }
 
+    protected final boolean allowsUnsafeStore() {
+        return bucket.allowsUnsafeStore();
+    }
+
     protected final PrintWriter out() {
         return spec.commandLine().getOut();
     }

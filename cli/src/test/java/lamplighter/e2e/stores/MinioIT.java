@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lamplighter.e2e.tools.Tools;
@@ -13,14 +14,30 @@ import lamplighter.protocol.bucket.Failure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** MinIO also enforces IAM policies, so here each role gets only the one in {@code deploy/policies}. */
+/**
+ * MinIO also enforces IAM policies, so here each role gets only the one in {@code deploy/policies}. In this release of
+ * it {@code If-Match} creates missing keys, so it is used only with the risk accepted.
+ */
 class MinioIT extends StoreContract {
     private static final String BUCKET = "s3://guarded";
 
     @Override
     Server start(Path dir) throws Exception {
         return Server.minio(dir);
+    }
+
+    @Override
+    Map<String, String> doctorsVariables() {
+        return acceptingTheRisk(super.doctorsVariables());
+    }
+
+    private static Map<String, String> acceptingTheRisk(Map<String, String> keys) {
+        var variables = new HashMap<>(keys);
+        variables.put("LAMPLIGHTER_ALLOW_UNSAFE_STORE", "true");
+        return variables;
     }
 
     @BeforeAll
@@ -49,9 +66,22 @@ class MinioIT extends StoreContract {
     @Test
     void aHostnameFailsOverWithEachRoleHeldToItsPolicy() {
         Failover.check(
-                server.launcher(BUCKET, keysOf("operator")),
-                server.launcher(BUCKET, keysOf("box")),
-                server.launcher(BUCKET, keysOf("edge")));
+                server.launcher(BUCKET, acceptingTheRisk(keysOf("operator"))),
+                server.launcher(BUCKET, acceptingTheRisk(keysOf("box"))),
+                server.launcher(BUCKET, acceptingTheRisk(keysOf("edge"))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "operator, doctor",
+        "operator, init",
+        "operator, edge --name e --pool p --listen 127.0.0.1:0 --admin 127.0.0.1:0"
+    })
+    void itIsRefusedUnlessTheRiskIsAccepted(String role, String command) {
+        var result = server.launcher(BUCKET, keysOf(role)).run(command.split(" ", -1));
+
+        assertThat(result.exit()).as("%s", result).isOne();
+        assertThat(result.out() + result.err()).contains("If-Match creates a missing key", "--allow-unsafe-store");
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import lamplighter.node.Durations;
 import lamplighter.node.Node;
 import lamplighter.protocol.Context;
@@ -23,7 +24,12 @@ import lamplighter.s3.Retention;
  * {@code doctor/}, so it is safe beside a running fleet and beside another doctor.
  */
 public final class Doctor {
-    private static final String PREFIX = "doctor/";
+    static final String PREFIX = "doctor/";
+
+    /** Every key that a doctor writes. Anything else under the prefix may be another cluster's. */
+    private static final Pattern DOCTORS_KEY = Pattern.compile(PREFIX + "[0-9a-f]{16}/"
+            + "(access|create|swap|missing|reading|clock|listing/(kept|deleted)|race/[0-9]+-[0-9]+-(create|swap))");
+
     /** A stamp and a Date may each be rounded to a second, in opposite directions. */
     private static final Duration ROUNDING = Duration.ofSeconds(2);
     /** Signatures stop working at 15 minutes. */
@@ -34,14 +40,17 @@ public final class Doctor {
     private final Context context;
     private final Supplier<Retention> retention;
     private final Clock wallClock;
+    private final boolean allowUnsafe;
     private final Probe probe;
     private final String own;
 
-    public Doctor(Node node, Clock wallClock) {
-        this(node.context(), node.bucketAdmin()::retention, wallClock);
+    /** @param allowUnsafe only warns of what {@link StoreCheck} refuses */
+    public Doctor(Node node, Clock wallClock, boolean allowUnsafe) {
+        this(node.context(), node.bucketAdmin()::retention, wallClock, allowUnsafe);
     }
 
-    Doctor(Context context, Supplier<Retention> retention, Clock wallClock) {
+    Doctor(Context context, Supplier<Retention> retention, Clock wallClock, boolean allowUnsafe) {
+        this.allowUnsafe = allowUnsafe;
         this.retention = retention;
         this.context = context;
         this.wallClock = wallClock;
@@ -118,10 +127,12 @@ public final class Doctor {
         String key = own + "missing";
         ETag tag = probe.create(key);
         probe.delete(key);
-        return probe.put(probe.write(key, tag)).isPresent()
-                ? Finding.warning(
-                        "missing key", "If-Match creates a missing key, as older MinIO does; this is tolerated")
-                : Finding.ok("missing key", "If-Match on a missing key is refused");
+        if (probe.put(probe.write(key, tag)).isEmpty()) {
+            return Finding.ok("missing key", "If-Match on a missing key is refused");
+        }
+        return allowUnsafe
+                ? Finding.warning("missing key", StoreCheck.FLAW)
+                : Finding.failed("missing key", StoreCheck.OBJECTION);
     }
 
     private Finding reading() {
@@ -195,15 +206,18 @@ public final class Doctor {
         return found.keepsOldVersions()
                 ? Finding.warning(
                         "lifecycle",
-                        "versioning is on and old versions never expire; every beat makes one, and in a few weeks S3"
-                                + " throttles the bucket. Add a NoncurrentVersionExpiration rule")
+                        "versioning is on, and old versions or delete markers pile up; every beat makes a version, and in"
+                                + " a few weeks S3 throttles the bucket. Add a rule with NoncurrentDays of at most "
+                                + Retention.MOST_NONCURRENT_DAYS + " and ExpiredObjectDeleteMarker")
                 : Finding.ok("lifecycle", "no rule removes current objects, and old versions do not pile up");
     }
 
     /** Deletes this run's objects, and any that an interrupted run or a late racer left. What stays is harmless. */
     private void sweep() {
         try {
-            List<ListResult.Entry> entries = probe.list(PREFIX);
+            List<ListResult.Entry> entries = probe.list(PREFIX).stream()
+                    .filter(entry -> DOCTORS_KEY.matcher(entry.key()).matches())
+                    .toList();
             long newest = entries.stream()
                     .mapToLong(entry -> entry.modified().epochMillis())
                     .max()

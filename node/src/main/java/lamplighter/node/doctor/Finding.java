@@ -2,7 +2,7 @@ package lamplighter.node.doctor;
 
 import java.util.Locale;
 
-/** What one check found. A warning is a weakness that the protocol copes with; a failure makes the store unfit. */
+/** What one check found. A warning is a weakness that the protocol copes with, or that the operator has accepted; a failure makes the store unfit. */
 public record Finding(String check, Verdict verdict, String detail) {
     public enum Verdict {
         OK,

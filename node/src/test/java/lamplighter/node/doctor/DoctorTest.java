@@ -13,8 +13,11 @@ import lamplighter.node.BootClock;
 import lamplighter.node.doctor.Finding.Verdict;
 import lamplighter.node.doctor.FlawedBucket.Flaw;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.StoreTime;
 import lamplighter.s3.Retention;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,8 +53,41 @@ class DoctorTest {
     }
 
     private List<Finding> examine(FlawedBucket bucket, Clock clock) {
-        return new Doctor(new Context(scheduler, bucket, new Random(1), (_, _) -> {}), () -> retention, clock)
-                .examine();
+        return new Doctor(context(bucket), () -> retention, clock, false).examine();
+    }
+
+    private Context context(FlawedBucket bucket) {
+        return new Context(scheduler, bucket, new Random(1), (_, _) -> {});
+    }
+
+    @Test
+    void anOperatorCanAcceptAStoreWhoseIfMatchCreatesAndNoOtherFlaw() {
+        for (Flaw flaw : List.of(Flaw.CREATES_ON_IF_MATCH, Flaw.IGNORES_IF_MATCH)) {
+            var doctor =
+                    new Doctor(context(new FlawedBucket(scheduler, flaw)), () -> retention, Clock.systemUTC(), true);
+            assertThat(Doctor.passed(doctor.examine())).isEqualTo(flaw == Flaw.CREATES_ON_IF_MATCH);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "CREATES_ON_IF_MATCH"})
+    void aNodeMakesTheSameTestAndLeavesNothing(Flaw flaw) {
+        var bucket = new FlawedBucket(scheduler, flaw);
+        assertThat(StoreCheck.ofBox(context(bucket)).join().isPresent()).isEqualTo(flaw != Flaw.NONE);
+        assertThat(bucket.objects).isEmpty();
+    }
+
+    @Test
+    void onlyWhatAnotherDoctorAbandonedIsSweptAway() {
+        var bucket = new FlawedBucket(scheduler, Flaw.NONE);
+        var old = new GetResult.Found(new byte[0], new ETag("t"), new StoreTime(0), new StoreTime(0));
+        List<String> neighbours = List.of("doctor/cluster", "doctor/apps/0", "doctor/0123456789abcdef/roster");
+        neighbours.forEach(key -> bucket.objects.put(key, old));
+        bucket.objects.put("doctor/0123456789abcdef/race/0-1-swap", old);
+
+        examine(bucket, Clock.systemUTC());
+
+        assertThat(bucket.objects).containsOnlyKeys(neighbours);
     }
 
     @ParameterizedTest
@@ -64,7 +100,7 @@ class DoctorTest {
 
     @ParameterizedTest
     @CsvSource({
-        "CREATES_ON_IF_MATCH, missing key, WARNING, tolerated",
+        "CREATES_ON_IF_MATCH, missing key, FAILED, --allow-unsafe-store",
         "IGNORES_IF_NONE_MATCH, create, FAILED, ignores If-None-Match",
         "IGNORES_IF_MATCH, swap, FAILED, ignores If-Match",
         "CHECKS_BEFORE_COMMITTING, race, FAILED, not atomic",
