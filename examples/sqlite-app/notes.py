@@ -25,15 +25,13 @@ class Database:
     """Runs the statements that are waiting as one transaction, and answers them only once the file is saved."""
 
     def __init__(self, file: SavedFile) -> None:
-        """The local file is never recovered from, so it needs no journal on disk, and is whole after each commit."""
+        """It lives in memory: SQLite has no checksums, so a bad block on the box's disk would be saved as a change."""
         self._file = file
         self._waiting: queue.SimpleQueue[tuple[str, tuple[int | bytes, ...], Future[Rows]]] = queue.SimpleQueue()
-        self._connection = sqlite3.connect(file.path)
-        self._connection.executescript("""
-            PRAGMA journal_mode = MEMORY;
-            PRAGMA synchronous = OFF;
-            CREATE TABLE IF NOT EXISTS notes (id INTEGER PRIMARY KEY, body BLOB NOT NULL);
-        """)
+        self._connection = sqlite3.connect(":memory:")
+        if file.content:
+            self._connection.deserialize(file.content)
+        self._connection.execute("CREATE TABLE IF NOT EXISTS notes (id INTEGER PRIMARY KEY, body BLOB NOT NULL)")
 
     def execute(self, statement: str, *values: int | bytes) -> Rows:
         """From any thread. Reads wait their turn too, so that none shows a write that could still be lost."""
@@ -42,14 +40,14 @@ class Database:
         return result.result()
 
     def serve(self) -> None:
-        """Ends with an exception when a save fails, and so must the process: its file is then ahead of its state."""
+        """Ends with an exception when a save fails, and so must the process: it is then ahead of its state."""
         while True:
             batch = [self._waiting.get(), *(self._waiting.get() for _ in range(self._waiting.qsize()))]
             changes = self._connection.total_changes
             with self._connection:
                 rows = [self._connection.execute(statement, values).fetchall() for statement, values, _ in batch]
             if self._connection.total_changes != changes:
-                self._file.save()
+                self._file.save(self._connection.serialize())
             for (_, _, result), found in zip(batch, rows, strict=True):
                 result.set_result(found)
 
@@ -106,7 +104,7 @@ class Handler(BaseHTTPRequestHandler):
         about = {
             "box": os.environ["LAMPLIGHTER_BOX"],
             "notes": count,
-            "bytes": self.server.file.path.stat().st_size,
+            "bytes": len(self.server.file.content),
             "downloaded_at_start": len(self.server.cache.downloaded),
         }
         self._answer(json.dumps(about).encode())

@@ -1,4 +1,4 @@
-"""Keeps a file in the bucket as chunks that never change, and a manifest that lists them.
+"""Keeps a file's content in the bucket as chunks that never change, and a manifest that lists them.
 
 The app's state is the name of a manifest. Committing that name is the only step that changes what the next owner
 finds, and Lamplighter fences it. All else that a former owner writes goes under new names, which nobody looks at.
@@ -47,9 +47,9 @@ class Cache:
 
     def __init__(self) -> None:
         """Makes a folder that only this app's user can enter."""
-        self.folder = Path(
-            os.environ["NOTES_CACHE"], f"{os.environ['LAMPLIGHTER_BOX']}@{os.environ['LAMPLIGHTER_APP']}"
-        )
+        # A hash, since an app's name can be too long for a file's.
+        app = hashlib.sha256(os.environ["LAMPLIGHTER_APP"].encode()).hexdigest()
+        self.folder = Path(os.environ["NOTES_CACHE"], f"{os.environ['LAMPLIGHTER_BOX']}@{app}")
         self.folder.mkdir(mode=0o700, exist_ok=True)
         if self.folder.lstat().st_uid != os.getuid():
             raise SystemExit(f"{self.folder} belongs to another user")
@@ -91,10 +91,10 @@ class Cache:
 
 
 class SavedFile:
-    """A local file that begins as it was last saved, on whichever box."""
+    """A file as it was last saved, on whichever box."""
 
     def __init__(self, cache: Cache) -> None:
-        """Rebuilds it from the state. What an earlier run left here may hold writes that were never saved."""
+        """Rebuilds it from the state."""
         try:
             self._manifest = call_state_api("GET")
         except urllib.error.HTTPError as error:
@@ -104,12 +104,10 @@ class SavedFile:
         chunks = cache.fill(self._manifest) if self._manifest else {}
         self._names = list(chunks)
         self._tidying = ThreadPoolExecutor(1)
-        self.path = cache.folder / "notes.db"
-        self.path.write_bytes(b"".join(chunks.values()))
+        self.content = b"".join(chunks.values())
 
-    def save(self) -> None:
+    def save(self, content: bytes) -> None:
         """Uploads the chunks that changed, and then commits. After an OSError, the commit may or may not land."""
-        content = self.path.read_bytes()
         chunks = [content[start : start + CHUNK_BYTES] for start in range(0, len(content), CHUNK_BYTES)]
         names, uploads = [], {}
         for chunk, name in zip(chunks, itertools.chain(self._names, itertools.repeat("")), strict=False):
@@ -124,7 +122,7 @@ class SavedFile:
         list(TRANSFERS.map(lambda name: blobs.call("PUT", name, uploads[name]), uploads))
         call_state_api("PUT", manifest.encode())
         replaced = {self._manifest, *self._names} - {"", *names}
-        self._manifest, self._names = manifest, names
+        self._manifest, self._names, self.content = manifest, names, content
         self._tidying.submit(self._tidy, replaced)
 
     def _tidy(self, replaced: set[str]) -> None:

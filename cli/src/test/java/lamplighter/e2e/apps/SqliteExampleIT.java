@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code examples/sqlite-app}, written to all the time while its box is drained, killed and powered off. */
+/** {@code examples/sqlite-app}, written to all the time while its box is drained, killed and powered off, and its disk goes bad. */
 @Timeout(600)
 class SqliteExampleIT {
     private static final String HOST = "notes.test";
@@ -83,6 +84,7 @@ class SqliteExampleIT {
 
                 Daemon third = box(cluster, "c");
                 cluster.awaitSettled(2);
+                spoilEveryCachedFile();
                 awaitMoreNotes();
                 second.powerOff();
                 servedBy(edge, "c");
@@ -130,6 +132,18 @@ class SqliteExampleIT {
             }
         } catch (IOException notAcknowledged) {
             // A reply that is cut off by the box's end promises nothing.
+        }
+    }
+
+    /** One block of each then reads as zeros. */
+    private void spoilEveryCachedFile() throws IOException {
+        try (Stream<Path> files = Files.walk(dir.resolve("cache"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                try (var disk = new RandomAccessFile(file.toFile(), "rw")) {
+                    disk.seek(5 * 4096);
+                    disk.write(new byte[4096]);
+                }
+            }
         }
     }
 
