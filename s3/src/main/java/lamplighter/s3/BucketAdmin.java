@@ -1,15 +1,19 @@
 package lamplighter.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static software.amazon.awssdk.http.SdkHttpMethod.GET;
 import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import lamplighter.protocol.bucket.Failure;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's calls on the bucket itself. They are safe to repeat, so each is retried until the store gives a verdict.
@@ -18,7 +22,10 @@ import lamplighter.protocol.bucket.Failure;
 public final class BucketAdmin {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final int ATTEMPTS = 6;
-    private static final Duration TIME_LIMIT = Duration.ofSeconds(15);
+    private static final Duration RESEND_AFTER = Duration.ofSeconds(2);
+
+    /** As for any command's first answer. */
+    private static final Duration TIME_LIMIT = Duration.ofSeconds(8);
 
     /** The store rejected a call, or kept failing it. */
     public static final class Failed extends RuntimeException {
@@ -95,10 +102,12 @@ public final class BucketAdmin {
 
     private Reply call(Request request) {
         long began = System.nanoTime();
+        var noReply = new Failure(
+                Failure.Kind.UNAVAILABLE, "the bucket has not answered for " + TIME_LIMIT.toSeconds() + " s");
+        var results = new LinkedBlockingQueue<Object>();
         for (int attempt = 1; ; attempt++) {
-            var answer = new CompletableFuture<Object>();
-            loop.execute(() -> caller.call(request, answer::complete, answer::complete));
-            Object result = answer.join();
+            loop.execute(() -> caller.call(request, results::add, results::add));
+            Object result = Objects.requireNonNullElse(nextOf(results), noReply);
             if (result instanceof Reply reply
                     && (isAlreadyOurs(reply) || reply.failure().kind() == Failure.Kind.REJECTED)) {
                 return reply;
@@ -109,7 +118,19 @@ public final class BucketAdmin {
                     || System.nanoTime() - began > TIME_LIMIT.toNanos()) {
                 throw new Failed(failure);
             }
-            LockSupport.parkNanos(FIRST_PAUSE.toNanos() << (attempt - 1));
+            if (!failure.equals(noReply)) {
+                LockSupport.parkNanos(FIRST_PAUSE.toNanos() << (attempt - 1));
+            }
+        }
+    }
+
+    /** The next result of any copy, or null if it is time for another. */
+    private static @Nullable Object nextOf(BlockingQueue<Object> results) {
+        try {
+            return results.poll(RESEND_AFTER.toMillis(), MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while waiting for the bucket", e);
         }
     }
 }

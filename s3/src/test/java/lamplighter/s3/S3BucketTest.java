@@ -5,6 +5,7 @@ import static lamplighter.s3.ScriptedServer.HANG_UP;
 import static lamplighter.s3.ScriptedServer.error;
 import static lamplighter.s3.ScriptedServer.reply;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Instant;
@@ -279,6 +280,15 @@ class S3BucketTest {
         server.script = _ -> answers.remove();
         client.admin().createIfMissing();
         assertThat(answers).isEmpty();
+    }
+
+    @Test
+    void anOperatorsCallGetsPastOneStallAndGivesUpOnSilenceBeforeAnyCopyTimesOut() {
+        server.script = _ -> server.requests.size() == 1 ? "" : reply(200, "");
+        client.admin().createIfMissing();
+
+        server.script = _ -> "";
+        assertThatThrownBy(client.admin()::createIfMissing).hasMessageContaining("has not answered for 8 s");
     }
 
     @Test

@@ -90,7 +90,7 @@ public final class Doctor {
 
     private Finding access() {
         String key = own + "access";
-        probe.list(own);
+        probe.reach(own);
         probe.create(key);
         probe.readBack(key);
         probe.delete(key);

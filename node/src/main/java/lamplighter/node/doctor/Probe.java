@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.DeleteResult;
@@ -17,6 +18,8 @@ import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.ListResult;
 import lamplighter.protocol.bucket.PutResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.operator.Session;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +85,19 @@ final class Probe {
             reads.add(persist(reply -> context.bucket().get(key, null, reply)));
         }
         reads.forEach(CompletableFuture::join);
+    }
+
+    /** The first call gives up on a silent bucket as soon as any command's does. */
+    void reach(String prefix) {
+        try {
+            CompletableFuture.completedFuture(context)
+                    .thenComposeAsync(
+                            outer -> Session.once(outer, session -> Futures.list(session.context(), prefix)),
+                            context.scheduler())
+                    .join();
+        } catch (CompletionException e) {
+            throw new Unfit("cannot list " + prefix + ": " + Futures.cause(e).getMessage());
+        }
     }
 
     List<ListResult.Entry> list(String prefix) {
