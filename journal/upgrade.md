@@ -22,8 +22,8 @@ A box's release is in its beat and in the roster. An edge's is a new field in `e
 rewrites the object can only delay the upgrade. Nothing in a small fleet's bucket says whether an old edge still runs: one that is gone
 for good needs `--force`, and `status` says so. With no box running nothing is raised unasked, since the fleet may start on either release.
 
-What is left open: an old node that was cut off for over two minutes, and never restarted, can rejoin after the format has risen.
-It is as safe as during the upgrade, but as a warden it may drop the new settings. `status` shows its version.
+That left a hole: an old node that was cut off for over two minutes could rejoin after the format had risen, and as a warden drop the
+new settings. See [K10](bugs/K10-old-box-returns-after-the-upgrade.md).
 
 ## Spare copies
 

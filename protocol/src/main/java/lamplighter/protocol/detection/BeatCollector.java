@@ -44,9 +44,10 @@ public final class BeatCollector {
         // A newcomer under that name has taken it over by then, and so meets no second delete.
         Duration keep =
                 observed.signal == BoxState.COLLECTED.signal() ? Spans.times(Timings.LONGEST_LEASE, 1.5) : KEEP_SEALED;
+        Beat beat = observed.beat();
         return Beat.signalsSeal(observed.signal)
                 && observed.age != null
                 && observed.age.byTheStore().compareTo(keep) > 0
-                && (!observed.isRead() || observed.beat() != null);
+                && (!observed.isRead() || (beat != null && !beat.mayReturnOnOldRelease()));
     }
 }

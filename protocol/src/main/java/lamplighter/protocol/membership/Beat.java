@@ -13,6 +13,7 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.cluster.Timings;
@@ -161,6 +162,11 @@ public record Beat(
 
     public boolean isSealed() {
         return signalsSeal(state.signal());
+    }
+
+    /** Whether an older release was sealed with no drain, and so may only be paused. Its beat then holds the format back. */
+    public boolean mayReturnOnOldRelease() {
+        return isSealed() && verdict != null && verdict.crashed() && Cluster.isOldRelease(profile.version());
     }
 
     public Duration lease() {

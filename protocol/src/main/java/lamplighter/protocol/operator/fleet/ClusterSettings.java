@@ -53,7 +53,7 @@ public final class ClusterSettings {
     }
 
     /** Whether an older release, which rewrites the roster with only the settings that it knows, would lose nothing. */
-    private static boolean fitsFormat1(Settings settings) {
+    static boolean fitsFormat1(Settings settings) {
         return settings.equals(Settings.DEFAULT
                 .withLeaseMillis(settings.leaseMillis())
                 .withBudget(settings.budget())

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,15 +15,16 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
-import lamplighter.protocol.membership.Beat;
-import lamplighter.protocol.operator.Beats;
 import lamplighter.protocol.operator.OperatorException;
-import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.roster.RosterHead;
 
 /**
  * Raises the bucket's format once no node of an older release is left. From then on such a release refuses to start, so
@@ -35,10 +35,11 @@ import lamplighter.protocol.roster.Member;
 public final class FormatUpgrade {
     private static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
     private static final Duration AFTER_A_FAILURE = Duration.ofMinutes(10);
+    private static final Duration REJOINING = Timings.LONGEST_POLL.multipliedBy(2);
     private static final int NAMES_SHOWN = 5;
 
     /**
-     * @param oldBoxes members of an older release; if there are none, such boxes that are joining or have just stopped
+     * @param oldBoxes members of an older release; if there are none, boxes outside the roster that may still run one
      * @param oldEdges edges that last ran an older release; the bucket does not say whether they still run
      */
     public record State(int format, List<String> oldBoxes, List<String> oldEdges) {
@@ -94,7 +95,8 @@ public final class FormatUpgrade {
                 context,
                 session -> inspect(session).thenCompose(state -> {
                     if (state.isCurrent()) {
-                        return completedFuture(false);
+                        // An earlier run may have been interrupted just after it raised the format.
+                        return finish(session).thenApply(_ -> false);
                     }
                     List<String> running = oldMembers(session);
                     if (!running.isEmpty()) {
@@ -137,21 +139,40 @@ public final class FormatUpgrade {
         });
     }
 
-    /** The format for a {@code cluster} object that has to be made again. */
+    /**
+     * The format for a {@code cluster} object that has to be made again. A bucket that has lost everything shows no old
+     * node, though all may be old. So the current format takes evidence: a setting that needs it, or a roster of new boxes.
+     */
     public static CompletableFuture<Integer> fitting(Session session) {
-        return oldNodes(session, Cluster.OLDEST_FORMAT)
-                .thenApply(state -> state.hasOldNodes() ? Cluster.OLDEST_FORMAT : Cluster.FORMAT);
+        return session.refreshRoster()
+                .thenCompose(_ -> oldNodes(session, Cluster.OLDEST_FORMAT))
+                .thenCombine(session.choicesCopy().read(), (state, copy) -> {
+                    Roster roster = session.rosters().roster();
+                    boolean needed = !ClusterSettings.fitsFormat1(
+                            copy.map(RosterChoices::settings).orElse(roster.settings()));
+                    return !state.hasOldNodes() && (needed || !roster.members().isEmpty())
+                            ? Cluster.FORMAT
+                            : Cluster.OLDEST_FORMAT;
+                });
     }
 
-    /** A fleet with no box running gives no sign of which release it will start with. */
     static CompletableFuture<State> ifReady(Session session) {
         return inspect(session)
-                .thenCompose(state -> state.isCurrent()
-                                || state.hasOldNodes()
-                                || session.rosters().roster().members().isEmpty()
-                                || session.rosters().damage() != null
+                .thenCompose(state -> state.isCurrent() || state.hasOldNodes() || !showsTheFleet(session.rosters())
                         ? completedFuture(state)
                         : raise(session).thenApply(_ -> CURRENT));
+    }
+
+    /** A roster says nothing of the fleet's releases while no box runs, or while boxes are still returning from a recovery. */
+    private static boolean showsTheFleet(RosterFollower rosters) {
+        RosterHead head = rosters.head();
+        return head != null
+                && rosters.damage() == null
+                && !rosters.roster().members().isEmpty()
+                && (head.floor() == 0
+                        || head.steps().stream()
+                                .filter(step -> step.change().floor() != null)
+                                .allMatch(step -> step.isOlderThan(REJOINING, rosters.storeNow())));
     }
 
     private static CompletableFuture<State> inspect(Session session) {
@@ -168,7 +189,7 @@ public final class FormatUpgrade {
 
     private static CompletableFuture<State> oldNodes(Session session, int format) {
         List<String> members = oldMembers(session);
-        return (members.isEmpty() ? oldOutsiders(session) : completedFuture(members))
+        return (members.isEmpty() ? OldOutsiders.find(session) : completedFuture(members))
                 .thenCombine(oldEdges(session), (boxes, edges) -> new State(format, boxes, edges));
     }
 
@@ -178,27 +199,6 @@ public final class FormatUpgrade {
                 .map(Member::box)
                 .sorted()
                 .toList();
-    }
-
-    /** A sealed beat stays for two minutes, in which a box that crashed or is being restarted comes back. */
-    private static CompletableFuture<List<String>> oldOutsiders(Session session) {
-        var old = new TreeSet<String>();
-        return Futures.list(session.context(), Beat.PREFIX)
-                .thenCompose(listing -> {
-                    var outsiders = new TreeSet<String>();
-                    listing.entries().forEach(entry -> outsiders.add(entry.key().substring(Beat.PREFIX.length())));
-                    session.rosters().roster().members().forEach(member -> outsiders.remove(member.box()));
-                    return session.each(
-                            outsiders,
-                            "",
-                            Progress.NONE,
-                            box -> new Beats(session)
-                                    .read(box)
-                                    .thenAccept(stored -> stored.filter(found -> Cluster.isOldRelease(
-                                                    found.beat().profile().version()))
-                                            .ifPresent(_ -> old.add(box))));
-                })
-                .thenApply(_ -> List.copyOf(old));
     }
 
     private static CompletableFuture<List<String>> oldEdges(Session session) {
@@ -212,10 +212,14 @@ public final class FormatUpgrade {
                                 .toList());
     }
 
-    /** Older releases kept no spare copies, so those are brought up to date once such releases are shut out. */
+    /**
+     * Older releases kept no spare copies. Those are made first, so that no interruption leaves the new format without
+     * them, and again once such releases are shut out and can change nothing more.
+     */
     private static CompletableFuture<Void> raise(Session session) {
         Context context = session.context();
-        return Futures.amend(
+        return saveCopies(session)
+                .thenCompose(_ -> Futures.amend(
                         context,
                         Cluster.KEY,
                         found -> Optional.ofNullable(found)
@@ -224,11 +228,19 @@ public final class FormatUpgrade {
                                         .map(cluster -> new Write(
                                                 Cluster.KEY,
                                                 object.tag(),
-                                                Json.encode(new Cluster(Cluster.FORMAT, cluster.id()))))))
+                                                Json.encode(new Cluster(Cluster.FORMAT, cluster.id())))))))
                 .thenRun(() -> context.report(
                         Event.FORMAT_RAISED,
                         "the bucket now has format %d, and older releases are shut out".formatted(Cluster.FORMAT)))
-                .thenCompose(_ -> session.catalog(IntStream.empty()))
+                .thenCompose(_ -> finish(session));
+    }
+
+    private static CompletableFuture<Void> finish(Session session) {
+        return saveCopies(session).thenCompose(_ -> OldOutsiders.forget(session));
+    }
+
+    private static CompletableFuture<Void> saveCopies(Session session) {
+        return session.catalog(IntStream.empty())
                 .thenCompose(catalog -> session.headCopy().save(catalog.head()))
                 .thenCompose(_ -> session.choicesCopy()
                         .save(RosterChoices.of(session.rosters().roster())));

@@ -51,8 +51,8 @@ final class OldOutsiders {
     static CompletableFuture<Void> forget(Session session) {
         return beats(session)
                 .thenCompose(beats -> session.each(
-                        beats.keySet().stream()
-                                .filter(box -> beats.get(box).mayReturnOnOldRelease())
+                        beats.values().stream()
+                                .filter(Beat::mayReturnOnOldRelease).map(beat -> beat.profile().box())
                                 .toList(),
                         "",
                         Progress.NONE,

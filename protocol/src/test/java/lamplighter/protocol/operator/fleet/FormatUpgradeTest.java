@@ -9,10 +9,15 @@ import java.util.List;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.EdgeRegistration;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.RosterChoices;
+import lamplighter.protocol.operator.recovery.Recovery;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,15 +56,71 @@ class FormatUpgradeTest {
     }
 
     @Test
-    void anOldBoxThatHasJustStoppedMayComeBack() {
+    void anOldBoxThatFellSilentMayComeBackAtAnyTime() {
         cluster.startBoxesOf("0.3.0", "a");
         cluster.startBoxes("b");
         cluster.powerOff("a");
         cluster.settle();
         assertThat(ifReady().oldBoxes()).containsExactly("a");
 
-        world.runFor(Duration.ofMinutes(3));
+        world.runFor(Duration.ofMinutes(5));
+        assertThat(world.keys(Beat.PREFIX)).contains(Beat.key("a"));
+        assertThat(ifReady().oldBoxes()).containsExactly("a");
+
+        assertThat(world.await(FormatUpgrade.now(cluster.context, true))).isTrue();
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(world.keys(Beat.PREFIX)).containsExactly(Beat.key("b"));
+    }
+
+    @Test
+    void soMayOneWhoseBeatAnOlderWardenHasDeleted() {
+        cluster.startBoxesOf("0.3.0", "a");
+        cluster.startBoxes("b");
+        cluster.powerOff("a");
+        cluster.settle();
+        world.erase(Beat.key("a"));
+        assertThat(ifReady().oldBoxes()).containsExactly("a");
+
+        cluster.startBoxes("a");
         assertThat(ifReady().isCurrent()).isTrue();
+    }
+
+    @Test
+    void theNewFormatIsNeverWithoutItsSpareCopies() {
+        List<String> copies = List.of(CatalogHead.COPY_KEY, RosterChoices.KEY);
+        copies.forEach(world::erase);
+        TestWorld.Machine command = world.machine("command");
+        var _ = FormatUpgrade.now(command.context(), false);
+        world.runUntil(() -> storedCluster().format() == 2);
+        command.kill();
+        assertThat(world.keys("")).containsAll(copies);
+
+        copies.forEach(world::erase);
+        assertThat(world.await(FormatUpgrade.now(cluster.context, false))).isFalse();
+        assertThat(world.keys("")).containsAll(copies);
+    }
+
+    @Test
+    void anEmptiedBucketStaysOpenToOldBoxesUntilAllHaveHadTimeToReturn() {
+        world.keys("").forEach(world::erase);
+        world.await(Recovery.run(cluster.context, true, Progress.NONE));
+        assertThat(storedCluster().format()).isOne();
+
+        cluster.startBoxes("b");
+        assertThat(ifReady().isCurrent()).isFalse();
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(ifReady().isCurrent()).isTrue();
+    }
+
+    @Test
+    void aLostClusterObjectComesBackInTheFormatThatTheSettingsNeed() {
+        world.await(FormatUpgrade.now(cluster.context, false));
+        world.await(ClusterSettings.set(cluster.context, old -> old.withRetryReads(true)));
+        world.erase(Cluster.KEY);
+
+        cluster.recover();
+
+        assertThat(storedCluster().format()).isEqualTo(2);
     }
 
     @Test

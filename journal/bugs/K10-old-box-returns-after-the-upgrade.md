@@ -1,0 +1,25 @@
+# K10: an old box comes back after the format has risen
+
+**Found by** reading, while format 2 was designed, and later shown by an independent test of recovery.
+
+**How it showed.** A 0.3.0 box was paused for over two minutes. The format rose, and the operator set `orphan-wait` and `retry-reads`. The box
+resumed, became a warden, and rewrote the roster without them.
+
+**Cause.** An old release reads the format only as it starts. The upgrade took a box for gone once its sealed beat had been deleted.
+
+| option | verdict |
+|---|---|
+| Wardens admit no old release | An old agent needs no admission to become a warden when the others are late, and then admits itself. |
+| Wardens restore dropped settings from the spare copy | A warden cannot tell a drop from a `cluster set` whose copy is still on its way. Nodes that start in between disagree about `ride-out`. |
+| Write something that 0.3.0 cannot parse | Nothing was found that 0.4.0 would still accept. |
+| **Do not raise the format unasked while such a box may exist** | The rule that old edges already had. Kept. |
+
+**Fix.** Wardens keep the beat of an old box that was sealed without a drain, until its name returns or the operator says `--force`. Older wardens delete such
+beats, so a departure by silence whose name has not returned holds the format back too.
+
+**What is left.** The roster remembers 256 departures. A box that fell silent while the wardens were still old, and stays away through 256 more, is forgotten. So is one that was evicted, or
+fenced by `recover`, while it was paused.
+
+**Tests.** `FormatUpgradeTest.anOldBoxThatFellSilentMayComeBackAtAnyTime` and `soMayOneWhoseBeatAnOlderWardenHasDeleted`.
+
+**Cost.** A bucket of format 1 that has lost a box for good needs `cluster upgrade --force` once. `status` says so.
