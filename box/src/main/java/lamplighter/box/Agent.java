@@ -1,5 +1,6 @@
 package lamplighter.box;
 
+import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -21,6 +22,7 @@ import lamplighter.node.HostPort;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
 import lamplighter.node.admin.AdminServer;
+import lamplighter.node.doctor.StoreCheck;
 import lamplighter.protocol.box.Box;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.cluster.Profile;
@@ -47,6 +49,7 @@ public final class Agent implements AutoCloseable {
     private final HostedApps apps;
     private final Relay relay;
     private final Box box;
+    private final CompletableFuture<String> refused = new CompletableFuture<>();
     private volatile boolean leaving;
     private volatile @Nullable String illness;
     private volatile @Nullable String startTrouble;
@@ -109,8 +112,24 @@ public final class Agent implements AutoCloseable {
         LOG.log(INFO, "box " + settings.name() + " has its admin port on " + address);
     }
 
-    public void start() {
-        node.context().scheduler().execute(box::start);
+    /** Joins the fleet, if the store passes its {@link StoreCheck}. The future completes only if it does not, with why. */
+    public CompletableFuture<String> start(boolean allowUnsafeStore) {
+        if (allowUnsafeStore) {
+            node.context().scheduler().execute(box::start);
+        } else {
+            var _ = StoreCheck.ofBox(node.context())
+                    .thenAcceptAsync(
+                            objection -> {
+                                if (objection.isPresent()) {
+                                    LOG.log(ERROR, "box " + settings.name() + " will not join: " + objection.get());
+                                    refused.complete(objection.get());
+                                } else if (!leaving) {
+                                    box.start();
+                                }
+                            },
+                            node.context().scheduler());
+        }
+        return refused;
     }
 
     public Roster roster() {
@@ -143,7 +162,7 @@ public final class Agent implements AutoCloseable {
     private Optional<String> whyUnfit() {
         return leaving
                 ? Optional.of("it is shutting down")
-                : Optional.ofNullable(box.unfit()).or(this::complaint);
+                : Optional.ofNullable(refused.getNow(box.unfit())).or(this::complaint);
     }
 
     /** Hands every app over and leaves the fleet. Completes with false if that did not finish in time. */

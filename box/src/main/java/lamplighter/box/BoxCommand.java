@@ -55,16 +55,19 @@ public final class BoxCommand implements Callable<Integer> {
         var _ = guard.lost().thenRun(agent::halt);
 
         CompletableFuture.anyOf(guard.ready(), guard.lost()).join();
-        if (!guard.lost().isDone()) {
-            agent.start();
-        }
+        CompletableFuture<String> refused =
+                guard.lost().isDone() ? new CompletableFuture<>() : agent.start(options.allowsUnsafeStore());
         CompletableFuture<Boolean> drained = stop.thenCompose(_ -> {
             LOG.log(INFO, "asked to stop: handing every app over");
             return agent.drain();
         });
-        CompletableFuture.anyOf(drained, guard.lost()).join();
+        CompletableFuture.anyOf(drained, refused, guard.lost()).join();
         if (guard.lost().isDone()) {
             leaveUnguarded(agent, guard);
+            return 1;
+        }
+        if (refused.isDone()) {
+            guard.dismiss();
             return 1;
         }
         if (!drained.join()) {

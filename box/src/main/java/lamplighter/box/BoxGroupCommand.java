@@ -52,7 +52,9 @@ public final class BoxGroupCommand implements Callable<Integer> {
             var traffic = new TrafficThread(loops.next());
             agents.add(box.open(traffic, null, (metrics, _) -> DemoApp.on(box.name, traffic, metrics)));
         }
-        agents.forEach(Agent::start);
+        for (int i = 0; i < agents.size(); i++) {
+            var _ = agents.get(i).start(boxes.get(i).allowsUnsafeStore());
+        }
         stop.join();
         CompletableFuture.allOf(agents.stream().map(Agent::drain).toArray(CompletableFuture[]::new))
                 .join();

@@ -75,6 +75,7 @@ class MinioIT extends StoreContract {
     @CsvSource({
         "operator, doctor",
         "operator, init",
+        "box, box --name b --pool p --listen 127.0.0.1:0 --admin 127.0.0.1:0 --demo-app --data b",
         "operator, edge --name e --pool p --listen 127.0.0.1:0 --admin 127.0.0.1:0"
     })
     void itIsRefusedUnlessTheRiskIsAccepted(String role, String command) {
