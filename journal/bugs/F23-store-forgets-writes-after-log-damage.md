@@ -18,4 +18,4 @@ database is behind the file refuses to start, every time, and says how to go on.
 
 **Tests.** `DiskTest.aLogThatHasLostAcknowledgedWritesIsRefusedAtEveryStart` and `aWriteThatWasTornBeforeItsAcknowledgementIsDropped`.
 
-**Cost.** One more synced write, of 8 bytes, for each batch. COST23
+**Cost.** One more synced write, of 8 bytes, for each batch. Its time was not measured.

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketAdmin {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
-    private static final int ATTEMPTS = 6;
+    private static final Failure NO_REPLY = new Failure(Failure.Kind.UNAVAILABLE, "no reply");
     private static final Duration RESEND_AFTER = Duration.ofSeconds(2);
 
     /** As for any command's first answer. */
@@ -102,24 +102,24 @@ public final class BucketAdmin {
 
     private Reply call(Request request) {
         long began = System.nanoTime();
-        var noReply = new Failure(
-                Failure.Kind.UNAVAILABLE, "the bucket has not answered for " + TIME_LIMIT.toSeconds() + " s");
         var results = new LinkedBlockingQueue<Object>();
         for (int attempt = 1; ; attempt++) {
             loop.execute(() -> caller.call(request, results::add, results::add));
-            Object result = Objects.requireNonNullElse(nextOf(results), noReply);
+            Object result = Objects.requireNonNullElse(nextOf(results), NO_REPLY);
             if (result instanceof Reply reply
                     && (isAlreadyOurs(reply) || reply.failure().kind() == Failure.Kind.REJECTED)) {
                 return reply;
             }
             Failure failure = result instanceof Reply reply ? reply.failure() : (Failure) result;
-            if (failure.kind() == Failure.Kind.REJECTED
-                    || attempt == ATTEMPTS
-                    || System.nanoTime() - began > TIME_LIMIT.toNanos()) {
+            if (failure.kind() == Failure.Kind.REJECTED) {
                 throw new Failed(failure);
-            }
-            if (!failure.equals(noReply)) {
-                LockSupport.parkNanos(FIRST_PAUSE.toNanos() << (attempt - 1));
+            } else if (System.nanoTime() - began > TIME_LIMIT.toNanos()) {
+                throw new Failed(new Failure(
+                        failure.kind(),
+                        "the bucket has not answered for %d s: %s"
+                                .formatted(TIME_LIMIT.toSeconds(), failure.reason())));
+            } else if (!failure.equals(NO_REPLY)) {
+                LockSupport.parkNanos(FIRST_PAUSE.toNanos() << Math.min(attempt - 1, 3));
             }
         }
     }

@@ -52,7 +52,8 @@ final class OldOutsiders {
         return beats(session)
                 .thenCompose(beats -> session.each(
                         beats.values().stream()
-                                .filter(Beat::mayReturnOnOldRelease).map(beat -> beat.profile().box())
+                                .filter(Beat::mayReturnOnOldRelease)
+                                .map(beat -> beat.profile().box())
                                 .toList(),
                         "",
                         Progress.NONE,
