@@ -16,6 +16,7 @@ import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.Checker;
+import lamplighter.simulator.check.GrantsKept;
 import lamplighter.simulator.check.Recovers;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fault.Damage;
@@ -69,6 +70,7 @@ public final class Trial {
         this.random = world.forkRandom();
         this.fleet = new SimulatedFleet(world, size == Size.SMALL ? smallFleet() : referenceFleet());
         this.history = Checker.installAll(fleet);
+        fleet.store().table().watch(new GrantsKept(fleet, history));
     }
 
     public static Verdict run(long seed, Size size, @Nullable Consumer<String> trace) {

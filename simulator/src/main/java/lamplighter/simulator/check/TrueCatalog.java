@@ -2,11 +2,13 @@ package lamplighter.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Page;
@@ -56,15 +58,19 @@ public final class TrueCatalog {
     void catchUp() {
         CatalogHead head =
                 Json.decode(bodyOf(CatalogHead.KEY), CatalogHead.class).orElseThrow();
-        if (head.since() > version) {
-            for (PageRef ref : head.pages()) {
-                if (ref.version() > version && ref.number() < PageRef.ofSlot(0)) {
-                    Page.decode(ref, bodyOf(ref.key())).rows().forEach(this::takeIn);
-                }
-            }
-        }
-        head.log().forEach(this::takeIn);
+        rowsSince(version, head).forEach(this::takeIn);
         version = head.version();
+    }
+
+    /** The rows that were written after that version. Of two with one key, the later comes last. */
+    List<Row> rowsSince(long earlier, CatalogHead head) {
+        Stream<Row> stored = head.pages().stream()
+                .filter(ref -> head.since() > earlier && ref.version() > earlier && ref.number() < PageRef.ofSlot(0))
+                .flatMap(ref -> Page.decode(ref, bodyOf(ref.key())).rows());
+        return Stream.concat(stored, head.log().stream())
+                .filter(row -> row.version() > earlier)
+                .sorted(Comparator.comparingLong(Row::version))
+                .toList();
     }
 
     private byte[] bodyOf(String key) {

@@ -2,7 +2,9 @@ package lamplighter.simulator.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -35,6 +37,10 @@ public enum OperatorAct implements Fault {
     COLLECT,
     /** A wildcard over every hostname comes, moves or goes, and a name passes to it and back. */
     WILDCARD,
+    /** A command stalls or loses a reply. It is repeated, and its hostname is given out again, before it goes on. */
+    STALL_AND_REPEAT,
+    /** A control plane makes sure that a hostname exists while that moves, and after its app has changed its domain. */
+    ADD_WITHOUT_APP,
     /** On a bucket that has no damage. */
     NEEDLESS_RECOVER;
 
@@ -136,6 +142,37 @@ public enum OperatorAct implements Fault {
                     schedule.during(random.seconds(5, 60), () -> meddle(schedule, operator.remove(List.of(wildcard))));
                 }
             }
+            case STALL_AND_REPEAT -> {
+                String hostname = contested(schedule);
+                String other = contested(schedule);
+                Supplier<Command> command = random.oneOf(List.of(
+                        () -> operator.deleteApp(hostname),
+                        () -> operator.remove(List.of(hostname)),
+                        () -> operator.add(List.of(new Assignment(hostname, other)), true)));
+                stall(
+                        schedule,
+                        command.get(),
+                        () -> command.get()
+                                .then(_ -> keepBusy(
+                                        schedule,
+                                        random.chance(0.3) ? 40 : 0,
+                                        () -> assign(schedule, hostname, random.nextBoolean() ? hostname : null))));
+            }
+            case ADD_WITHOUT_APP -> {
+                String hostname = contested(schedule);
+                if (random.nextBoolean()) {
+                    assign(schedule, hostname, contested(schedule));
+                } else {
+                    assign(schedule, contested(schedule), hostname);
+                    schedule.during(
+                            random.seconds(0.1, 10), () -> meddle(schedule, operator.remove(List.of(hostname))));
+                }
+                for (int i = 0; i < 4; i++) {
+                    schedule.during(
+                            random.seconds(0.1, 20),
+                            () -> operator.add(List.of(new Assignment(hostname, null)), false));
+                }
+            }
             case NEEDLESS_RECOVER -> operator.recover(command -> meddle(schedule, command));
         }
     }
@@ -148,6 +185,34 @@ public enum OperatorAct implements Fault {
                 command.uplink().delayRequests("put ", schedule.faultLength(0.5, 60), schedule.faultLength(0.1, 5));
             default -> {}
         }
+    }
+
+    /** One of the command's writes is the last to get through for a time, and its reply may be lost. */
+    private static void stall(FaultSchedule schedule, Command command, Runnable meanwhile) {
+        String point = schedule.random.oneOf(List.of("put catalog/head", "put "));
+        schedule.trap(command, point, schedule.random.nextInt(3), caught -> {
+            Duration length = schedule.faultLength(5, 40);
+            if (schedule.random.nextBoolean()) {
+                caught.uplink().delayReplies(point, length, Duration.ofMillis(1));
+                schedule.during(Duration.ofMillis(1), () -> caught.uplink().cut(length));
+            } else {
+                caught.pause(length);
+            }
+            schedule.during(schedule.random.seconds(0.1, 3), meanwhile);
+        });
+    }
+
+    /** Makes that many changes in a row. A few dozen push a write out of those that the catalog's head names. */
+    private static void keepBusy(FaultSchedule schedule, int changes, Runnable then) {
+        var filler = new Assignment("filler-" + schedule.random.nextInt(1_000_000) + ".invalid", "filler");
+        schedule.during(
+                Duration.ZERO,
+                changes == 0
+                        ? then
+                        : () -> schedule.fleet
+                                .operator()
+                                .add(List.of(filler), false)
+                                .then(_ -> keepBusy(schedule, changes - 1, then)));
     }
 
     private static void assign(FaultSchedule schedule, String hostname, @Nullable String app) {

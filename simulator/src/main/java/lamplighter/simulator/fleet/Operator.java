@@ -1,12 +1,16 @@
 package lamplighter.simulator.fleet;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Progress;
@@ -19,6 +23,7 @@ import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /** The person at the command line. Each command is the shipped action, in a process of its own. */
@@ -27,6 +32,7 @@ public final class Operator {
     private static final Duration BEFORE_TRYING_AGAIN = Duration.ofSeconds(2);
 
     private final SimulatedFleet fleet;
+    private final Map<Uplink, HostCommand> hostCommands = new HashMap<>();
     private int commands;
     private int recoveriesWanted;
     private boolean recovering;
@@ -39,6 +45,10 @@ public final class Operator {
         String what = assignments.size() > 3 ? assignments.size() + " hostnames" : assignments.toString();
         return changeHosts(
                 "hosts add " + what + (replace ? " --replace" : ""),
+                assignments.stream()
+                        .filter(one -> one.app() == null)
+                        .map(Assignment::hostname)
+                        .collect(Collectors.toSet()),
                 hosts -> hosts.add(assignments, replace, Progress.NONE));
     }
 
@@ -107,6 +117,11 @@ public final class Operator {
         return recovering;
     }
 
+    /** Null unless a command that changes hostnames has that path to the bucket. */
+    public @Nullable HostCommand hostCommandOn(Uplink uplink) {
+        return hostCommands.get(uplink);
+    }
+
     Command init(int slots) {
         return run("init --slots " + slots, context -> Init.run(context, slots));
     }
@@ -140,10 +155,18 @@ public final class Operator {
     }
 
     private Command changeHosts(String line, Function<HostChanges, CompletableFuture<?>> change) {
-        return run(line, context -> {
-            var hosts = new HostChanges(context);
+        return changeHosts(line, Set.of(), change);
+    }
+
+    private Command changeHosts(
+            String line, Set<String> withoutApp, Function<HostChanges, CompletableFuture<?>> change) {
+        var known = new HostCommand(fleet.world(), line, withoutApp);
+        Command command = run(line, context -> {
+            var hosts = new HostChanges(known.watching(context));
             return change.apply(hosts).thenCompose(_ -> hosts.tidied());
         });
+        hostCommands.put(command.uplink(), known);
+        return command;
     }
 
     private Command run(String line, Function<Context, CompletableFuture<?>> action) {

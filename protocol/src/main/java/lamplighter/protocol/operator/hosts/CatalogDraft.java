@@ -311,7 +311,8 @@ final class CatalogDraft {
                 current != null && !current.isArriving() && !current.app().equals(app);
         // The row that it is taken from has a floor above all earlier ones, whose slots were fenced before it was live.
         boolean fenced = (past == null || fromAnother) && !wasWithoutHostname(app);
-        long floor = fenced ? Row.NEVER_LIVE : past == null ? 0 : Math.max(0, past.floor());
+        long highest = rowsOf(hostname).stream().mapToLong(Row::floor).max().orElse(Row.NEVER_LIVE);
+        long floor = fenced ? Row.NEVER_LIVE : highest + 1; // See FirstRead.
         int slot = past == null || fromAnother ? slotOf(app) : past.slot();
         endMove(hostname);
         if (current != null && fromAnother) {

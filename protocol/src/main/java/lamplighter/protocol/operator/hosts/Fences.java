@@ -34,12 +34,12 @@ final class Fences {
 
     /**
      * No request that these fenced tombstones stand for was served above this generation. It is above each of their floors
-     * even if none was served at all, so that {@link FirstRead} can tell a later grant from them.
+     * even if none was served at all, so that {@link FirstRead} can tell a later grant from them. An arriving row is that grant.
      */
     long floor(List<Row> tombstones) {
         return tombstones.stream()
                 .filter(row -> row.floor() != Row.NEVER_LIVE)
-                .mapToLong(row -> Math.max(row.floor() + 1, requireNonNull(fenced.get(row))))
+                .mapToLong(row -> Math.max(row.floor() + (row.isArriving() ? 0 : 1), requireNonNull(fenced.get(row))))
                 .max()
                 .orElse(0);
     }

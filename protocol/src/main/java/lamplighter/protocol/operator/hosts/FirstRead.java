@@ -85,7 +85,9 @@ final class FirstRead {
         Row held = current(row.hostname());
         boolean wasHolder = held != null && held.holder().equals(row.app());
         if (first != null && first.floor() == row.floor()) {
-            return wasHolder || first.isMoving() || !(row.isLive() || row.isArriving()) ? Age.KNOWN : Age.LATER;
+            // Releases up to 0.4.0 may give a hostname out again at its old floor.
+            boolean revived = row.isLive() ? !wasHolder : row.isArriving() && !first.isArriving();
+            return revived ? Age.LATER : Age.KNOWN;
         }
         // A floor rises within one grant when a move ends, and when a removed name falls to a wildcard.
         if (held == null || !wasHolder || !(held.isMoving() || Hostname.isWildcard(row.hostname()))) {

@@ -126,6 +126,20 @@ class OverlappingChangesTest {
     }
 
     @Test
+    void aStalledRemovalLeavesAHostnameThatIsComingBackToItsApp() {
+        var path = new CutPath(world, 0, false, true);
+        var stalled = new HostChanges(path.context()).remove(List.of(SHOP), Progress.NONE);
+        world.runUntil(path::isCut);
+        cluster.remove(SHOP);
+        interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, SHOP)), false, Progress.NONE));
+
+        path.mend();
+        world.await(stalled);
+
+        assertThat(assignments()).contains(new Assignment(SHOP, SHOP));
+    }
+
+    @Test
     void aDeletionEndsAMoveIntoItsApp() {
         interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, "green")), true, Progress.NONE));
 

@@ -1,0 +1,79 @@
+package lamplighter.simulator.fleet;
+
+import java.util.Set;
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.DeleteResult;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.PutResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.simulator.kernel.World;
+import org.jspecify.annotations.Nullable;
+
+/** What a checker needs to know of a command that changes hostnames. It learns it by standing in the command's path to the bucket. */
+public final class HostCommand {
+    private final World world;
+    private final String line;
+    private final Set<String> withoutApp;
+    private long firstPutAt = Long.MAX_VALUE;
+
+    HostCommand(World world, String line, Set<String> withoutApp) {
+        this.world = world;
+        this.line = line;
+        this.withoutApp = withoutApp;
+    }
+
+    /** When it sent its first write. By then it had read the catalog. */
+    public long firstPutAt() {
+        return firstPutAt;
+    }
+
+    /** Whether it was told to add the hostname, and was given no app for it. */
+    public boolean namesNoAppFor(String hostname) {
+        return withoutApp.contains(hostname);
+    }
+
+    Context watching(Context context) {
+        return new Context(
+                context.scheduler(),
+                watching(context.bucket()),
+                context.random(),
+                context.events(),
+                context.bucketHealth(),
+                context.decoder(),
+                context.permits());
+    }
+
+    private Bucket watching(Bucket bucket) {
+        return new Bucket() {
+            @Override
+            public void put(Write write, Consumer<PutResult> reply) {
+                firstPutAt = Math.min(firstPutAt, world.now());
+                bucket.put(write, reply);
+            }
+
+            @Override
+            public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+                bucket.get(key, known, reply);
+            }
+
+            @Override
+            public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+                bucket.list(prefix, continuation, reply);
+            }
+
+            @Override
+            public void delete(String key, Consumer<DeleteResult> reply) {
+                bucket.delete(key, reply);
+            }
+        };
+    }
+
+    @Override
+    public String toString() {
+        return "'" + line + "'";
+    }
+}
