@@ -14,6 +14,7 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.Durations;
+import lamplighter.protocol.catalog.SplitApp;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.operator.fleet.FormatUpgrade;
@@ -60,6 +61,7 @@ public final class StatusCommand extends ReportingCommand {
         tally(beating(status), box -> profile(box).version()).forEach(json.putObject("versions")::put);
         tally(beating(status), box -> profile(box).pool()).forEach(json.putObject("pools")::put);
         unconfirmed(roster).forEach(json.putArray("unconfirmed_boxes")::add);
+        status.splitApps().forEach(json.putArray("split_apps")::add);
         status.reach().edgesAtFault().forEach(json.putArray("edges_at_fault")::add);
         var failing = json.putArray("failing_apps");
         status.boxes()
@@ -77,6 +79,7 @@ public final class StatusCommand extends ReportingCommand {
         if (roster.halt() != null) {
             summary.row("HALTED", roster.halt());
         }
+        status.splitApps().forEach(app -> summary.row("SPLIT", SplitApp.complaint(app)));
         summary.row("Hostnames", Words.number(status.catalog().hostnames()) + ", " + darkness(status))
                 .row("Slots", Words.number(roster.slots()) + ", " + movement(status))
                 .row("Boxes", status.boxes().isEmpty() ? "none" : phrase(tally(status.boxes(), BoxReport::state)))

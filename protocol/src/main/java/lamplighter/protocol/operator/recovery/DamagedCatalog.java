@@ -85,9 +85,12 @@ final class DamagedCatalog {
         var rows = new ArrayList<Row>();
         var live = new HashSet<String>();
         var apps = new HashMap<String, Integer>();
-        // Pages of commits that never landed may contradict the rest. The newest row wins.
+        // Pages of commits that never landed may contradict the rest. The newest live row wins.
         for (Row row : newest.values().stream()
-                .sorted(Comparator.comparingLong(Row::version).reversed().thenComparing(Row.BY_KEY))
+                .sorted(Comparator.comparing(Row::isLive)
+                        .thenComparingLong(Row::version)
+                        .reversed()
+                        .thenComparing(Row.BY_KEY))
                 .toList()) {
             int slot =
                     apps.computeIfAbsent(row.app(), app -> head == null ? state.slotOf(app, row.slot()) : row.slot());

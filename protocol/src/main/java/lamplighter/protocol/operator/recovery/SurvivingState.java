@@ -104,7 +104,10 @@ final class SurvivingState {
      * got when it was added again.
      */
     private static boolean belongTo(State state, List<Row> rows) {
-        return rows.stream().anyMatch(row -> row.status() != Row.Status.DELETED && row.floor() <= state.highestFloor())
+        return rows.stream()
+                        .anyMatch(row -> row.status() != Row.Status.DELETED
+                                && row.floor() != Row.NEVER_LIVE
+                                && row.floor() <= state.highestFloor())
                 && !(state.neverPurged() && rows.stream().anyMatch(row -> row.status() == Row.Status.DELETED));
     }
 }

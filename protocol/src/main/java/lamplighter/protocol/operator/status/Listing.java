@@ -14,7 +14,7 @@ import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.hosts.Assignment;
 import org.jspecify.annotations.Nullable;
 
-/** Every live hostname with how it stands, in alphabetical order, and every box. */
+/** Every hostname with how it stands, in alphabetical order, and every box. */
 public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
     public record Entry(Row row, SlotStatus slotStatus) {
         /** Why requests for it fail, for want of an owner or because its app is failing; null if they do not. */
@@ -26,16 +26,19 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
     public static CompletableFuture<Listing> read(Context context, Progress progress) {
         return Session.once(
                 context,
-                session -> liveRows(session)
-                        .thenCompose(rows -> session.rosterEvenIfHalted()
+                session -> catalog(session)
+                        .thenCompose(catalog -> session.rosterEvenIfHalted()
                                 .thenCompose(_ -> OwnerSurvey.begin(session, progress))
                                 .thenCompose(survey -> survey.resolve(Integer.MAX_VALUE)
-                                        .thenApply(_ -> new Listing(
-                                                rows.stream()
-                                                        .map(row -> new Entry(
-                                                                row, requireNonNull(survey.slotStatus(row.slot()))))
-                                                        .toList(),
-                                                survey.boxes())))));
+                                        .thenApply(_ -> new Listing(entries(catalog, survey), survey.boxes())))));
+    }
+
+    private static List<Entry> entries(Catalog catalog, OwnerSurvey survey) {
+        return Stream.concat(catalog.rows().filter(Row::isLive), catalog.moving().stream())
+                .sorted(Row.BY_KEY)
+                .map(row -> new Entry(
+                        row, row.isLive() ? requireNonNull(survey.slotStatus(row.slot())) : SlotStatus.moving(row)))
+                .toList();
     }
 
     /** The app of every hostname, in alphabetical order. One that is moving has the app that it is going to, unless it is being removed. */
@@ -47,12 +50,6 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
                         .sorted(Row.BY_KEY)
                         .map(row -> new Assignment(row.hostname(), row.holder()))
                         .toList());
-    }
-
-    private static CompletableFuture<List<Row>> liveRows(Session session) {
-        return catalog(session)
-                .thenApply(read ->
-                        read.rows().filter(Row::isLive).sorted(Row.BY_KEY).toList());
     }
 
     private static CompletableFuture<Catalog> catalog(Session session) {

@@ -13,6 +13,7 @@ import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.catalog.SplitApp;
 import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
@@ -20,7 +21,7 @@ import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.StoreTime;
 
 /**
- * Whether every hostname has a live owner. It reads the catalog as a new edge would, and so meets the same damage. A quiet
+ * Whether every hostname has exactly one live owner. It reads the catalog as a new edge would, and so meets the same damage. A quiet
  * fleet costs one more read per box, and no binding.
  *
  * @param darkHostnames a lower bound if some slots are unread
@@ -36,6 +37,7 @@ public record Status(
         int movingSlots,
         int unreadSlots,
         List<Listing.Entry> examples,
+        List<String> splitApps,
         ReachReports reach,
         StoreTime now) {
     /** Bindings read between two looks at whether a dark hostname has turned up. */
@@ -51,21 +53,25 @@ public record Status(
                     .thenCompose(_ -> session.rosterEvenIfHalted())
                     .thenCompose(_ -> names)
                     .thenCompose(catalog -> OwnerSurvey.begin(session, progress)
-                            .thenCompose(survey -> round(session, survey, catalog, catalog.moving())));
+                            .thenCompose(survey -> round(session, survey, catalog, catalog)));
         });
     }
 
     public boolean allServed() {
-        return darkHostnames == 0 && roster.halt() == null;
+        return !hasDark() && splitApps.isEmpty();
+    }
+
+    private boolean hasDark() {
+        return darkHostnames > 0 || roster.halt() != null;
     }
 
     /** Whether every slot is also where the roster wants it. */
     public boolean settled() {
-        return allServed() && movingSlots == 0 && unreadSlots == 0;
+        return !hasDark() && movingSlots == 0 && unreadSlots == 0;
     }
 
     private static CompletableFuture<Status> round(
-            Session session, OwnerSurvey survey, Catalog earlier, List<Row> moving) {
+            Session session, OwnerSurvey survey, Catalog earlier, Catalog names) {
         return survey.resolve(ROUND).thenCompose(_ -> {
             var dark = new HashMap<Integer, SlotStatus>();
             for (int slot = 0; slot < survey.roster().slots(); slot++) {
@@ -78,8 +84,9 @@ public record Status(
             return session.catalogs().pages(earlier, pages, null).thenCompose(catalog -> {
                 List<Row> rows = catalog.liveIn(dark.keySet());
                 if (rows.isEmpty() && survey.doubtful() > 0) {
-                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, moving));
+                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, names));
                 }
+                List<Row> moving = names.moving();
                 List<Listing.Entry> examples = Stream.concat(
                                 rows.stream().map(row -> new Listing.Entry(row, requireNonNull(dark.get(row.slot())))),
                                 moving.stream().map(row -> new Listing.Entry(row, SlotStatus.moving(row))))
@@ -93,6 +100,7 @@ public record Status(
                         survey.moving(),
                         survey.doubtful(),
                         examples,
+                        SplitApp.in(names),
                         survey.reach(),
                         session.rosters().storeNow()));
             });

@@ -70,7 +70,8 @@ class HarmedCatalogTest {
     void aSplitAppIsNamedAndItsOperatorChoosesTheStateToKeep() {
         splitTheShop();
 
-        assertThat(SplitApp.in(catalog())).containsExactly("shop");
+        assertThat(cluster.status().splitApps()).containsExactly("shop");
+        assertThat(cluster.status().allServed()).isFalse();
         assertThatThrownBy(() -> cluster.add("third.test", "shop")).hasMessageContaining("app shop is split");
 
         cluster.remove("stray.test");
@@ -84,6 +85,16 @@ class HarmedCatalogTest {
                 .noneMatch(row -> row.app().equals("shop"));
         assertThat(world.await(new SlotRows(cluster.context).read(Set.of(0))))
                 .anyMatch(row -> row.hostname().equals("stray.test"));
+    }
+
+    @Test
+    void aRecoveryKeepsTheSlotThatTheOperatorChose() {
+        splitTheShop();
+        cluster.remove("stray.test");
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("shop in apps/1");
+
+        assertThat(cluster.state("shop.test")).isEqualTo("kept");
     }
 
     @Test

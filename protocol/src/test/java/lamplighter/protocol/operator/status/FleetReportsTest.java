@@ -216,6 +216,7 @@ class FleetReportsTest {
         interrupted.kill();
 
         assertThat(cluster.status().allServed()).isFalse();
+        assertThat(servers()).first().asString().contains("is being given to app other");
         assertThat(cluster.status().examples())
                 .extracting(entry -> entry.row().hostname())
                 .containsExactly("a0.example");
