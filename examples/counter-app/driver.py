@@ -87,6 +87,18 @@ def listens(port: int) -> bool:
     return False
 
 
+def lower_session(pid: int) -> None:
+    """Linux may share the CPU by session, and a new one starts at full priority. Busy apps would then delay `freeze`."""
+    while True:
+        try:
+            with open(f"/proc/{pid}/autogroup", "wb", buffering=0) as session:
+                if session.write(str(os.nice(0)).encode()):
+                    return
+        except OSError:
+            return  # This kernel does not, or the app has exited.
+        time.sleep(POLL_S)  # Ordinary users may change ten sessions a second.
+
+
 def start() -> None:
     """Starts the app apart from this command, and prints its address once it listens."""
     import socket
@@ -100,6 +112,7 @@ def start() -> None:
         resource.setrlimit(RLIMIT_LOCKS, (mark_for(name), mark_for(name)))
         app = subprocess.Popen([program], stdout=sys.stderr, start_new_session=True)
         record.write(str(app.pid))
+    lower_session(app.pid)
     port = int(os.environ["PORT"])
     while app.poll() is None:
         with socket.socket() as probe:

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.UUID;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.guard.GuardLink;
+import lamplighter.box.process.Priority;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
@@ -73,6 +74,11 @@ final class BoxOptions {
     WakeOptions wakes;
 
     @Option(
+            names = "--allow-late-freeze",
+            description = "Starts though busy apps could delay the guard, and so run beside their successors.")
+    private boolean allowLateFreeze;
+
+    @Option(
             names = "--health-command",
             paramLabel = "PROGRAM",
             description = "While it fails three times in a row, the box gives up its apps.")
@@ -114,10 +120,19 @@ final class BoxOptions {
             }
             Optional<RunnerSettings> runner = apps.runner(name, identity());
             wakes.check(runner.isPresent());
+            runner.ifPresent(this::checkPriority);
             makeDataFolder();
             return runner;
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), e.getMessage(), e);
+        }
+    }
+
+    private void checkPriority(RunnerSettings runner) {
+        if (!allowLateFreeze && runner.cgroup() == null && !Priority.canRaiseGuard()) {
+            throw new IllegalArgumentException("Busy apps could keep this box's guard from freezing them in time, and"
+                    + " two copies of an app would run. Run the box as root with CAP_SYS_NICE, or under the shipped"
+                    + " systemd unit. For a trial, add --allow-late-freeze");
         }
     }
 

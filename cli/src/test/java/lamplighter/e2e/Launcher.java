@@ -80,6 +80,9 @@ public record Launcher(Path dir, Map<String, String> variables) {
                 .removeIf(name ->
                         name.startsWith("AWS_") || (name.startsWith("LAMPLIGHTER_") && !INHERITED.contains(name)));
         environment.putAll(StoredObjects.KEYS);
+        // The tests may run without privileges.
+        environment.put("LAMPLIGHTER_ALLOW_LATE_FREEZE", "true");
+        environment.put("LAMPLIGHTER_ALLOW_SHARED_USER", "true");
         environment.putAll(variables);
         return builder;
     }

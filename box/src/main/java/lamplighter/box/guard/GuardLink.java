@@ -8,12 +8,13 @@ import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import lamplighter.box.process.Ending;
@@ -21,6 +22,7 @@ import lamplighter.box.process.Orphans;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
+import lamplighter.box.process.SecondFreeze;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +40,15 @@ public final class GuardLink {
     /** Counted in pings, not in time, so that a pause of the whole machine is not held against the guard. */
     private static final int MOST_PINGS_UNANSWERED = 6;
 
+    /** Once its freeze is due. Two cannot call a driver for one app, so the agent must be rid of the guard first. */
+    private static final int MOST_PINGS_UNANSWERED_WHEN_DUE = 1;
+
     private final Process process;
     private final GuardPipe<ToGuard> pipe;
     private final @Nullable RunnerSettings runner;
     private final Scheduler scheduler;
-    private final Map<Integer, Entry> runs = new HashMap<>();
+    private final Map<Integer, Entry> runs = new ConcurrentHashMap<>();
+    private final @Nullable SecondFreeze secondFreeze;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<String> lost = new CompletableFuture<>();
     private final CompletableFuture<Void> cleanedUp = new CompletableFuture<>();
@@ -50,6 +56,7 @@ public final class GuardLink {
     private int lastRun = ThreadLocalRandom.current().nextInt(Run.ID_LIMIT);
     private boolean pinging;
     private volatile boolean heard;
+    private volatile LocalTick leaseEnd = LocalTick.LONG_AGO;
     private volatile ToAgent.Outlook outlook;
     private volatile Runnable troubleChanged = () -> {};
     private volatile @Nullable String incarnation;
@@ -65,6 +72,9 @@ public final class GuardLink {
         outlook = new ToAgent.Outlook(freezeMillis, freezeMillis, Integer.MAX_VALUE, null);
         if (runner != null && runner.kind() == RunnerSettings.Kind.COMMAND) {
             Orphans.adoptAsAgent(scheduler);
+            secondFreeze = new SecondFreeze(runner);
+        } else {
+            secondFreeze = null;
         }
         var command = new ArrayList<>(List.of("setsid"));
         command.addAll(guardCommand);
@@ -99,6 +109,7 @@ public final class GuardLink {
 
     public void leaseExtended(String current, LocalTick until) {
         incarnation = current;
+        leaseEnd = until;
         pipe.send(new ToGuard.Lease(current, until.nanos()));
     }
 
@@ -127,7 +138,12 @@ public final class GuardLink {
     }
 
     public void setLapsed(boolean lapsed) {
-        if (runner != null) {
+        if (secondFreeze != null) {
+            secondFreeze.afterwards(() -> pipe.send(new ToGuard.Lapse(lapsed)));
+            if (lapsed) {
+                secondFreeze.freeze(Set.copyOf(runs.keySet()));
+            }
+        } else if (runner != null) {
             pipe.send(new ToGuard.Lapse(lapsed));
         }
     }
@@ -201,13 +217,22 @@ public final class GuardLink {
 
     private void ping(int unanswered) {
         pinging = !runs.isEmpty() && !lost.isDone();
-        if (pinging && unanswered == MOST_PINGS_UNANSWERED) {
-            lose("its guard stopped answering");
+        boolean due = isDriversFreezeDue();
+        if (pinging && unanswered >= (due ? MOST_PINGS_UNANSWERED_WHEN_DUE : MOST_PINGS_UNANSWERED)) {
+            lose("its guard stopped answering" + (due ? " when its freeze was due" : ""));
         } else if (pinging) {
             heard = false;
             pipe.send(new ToGuard.Ping());
             scheduler.after(PING_GAP, () -> ping(heard ? 0 : unanswered + 1));
         }
+    }
+
+    /** Later in an outage the apps are frozen, and there is no hurry. */
+    private boolean isDriversFreezeDue() {
+        LocalTick now = scheduler.now();
+        return secondFreeze == null
+                && leaseEnd.isBefore(now.plus(freezeTime()))
+                && now.isBefore(leaseEnd.plus(PING_GAP.multipliedBy(4)));
     }
 
     private void lose(String why) {

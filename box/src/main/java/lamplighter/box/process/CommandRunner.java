@@ -4,7 +4,6 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,14 +76,10 @@ final class CommandRunner implements Runner {
         this.scheduler = scheduler;
         this.listener = listener;
         thawedAt = scheduler.now();
-        String cgroup = settings.cgroup();
-        AppUser user = settings.user();
-        processes = cgroup != null
-                ? new RunCgroups(Path.of(cgroup))
-                : new MarkedProcesses(settings.identity(), user != null && user.isRoot());
+        processes = Enclosure.of(settings);
         escaped = new EscapedProcesses(processes, runsByFirstProcess);
         priority = new Priority(settings.appNice(), scheduler);
-        patrolGap = cgroup != null || Priority.isRaised() ? PATROL_GAP : CLOSE_PATROL_GAP;
+        patrolGap = settings.cgroup() != null || Priority.isRaised() ? PATROL_GAP : CLOSE_PATROL_GAP;
         lastResort = processes.deadMansSwitch(settings);
     }
 

@@ -1,6 +1,7 @@
 package lamplighter.box.process;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -18,6 +19,14 @@ interface Enclosure {
         boolean provesGone(int run) {
             return complete && !runsAlive.contains(run);
         }
+    }
+
+    static Enclosure of(RunnerSettings settings) {
+        String cgroup = settings.cgroup();
+        AppUser user = settings.user();
+        return cgroup != null
+                ? new RunCgroups(Path.of(cgroup))
+                : new MarkedProcesses(settings.identity(), user != null && user.isRoot());
     }
 
     /** Makes room for a run. Returns the start of a command line that enters it, and then executes the rest. */

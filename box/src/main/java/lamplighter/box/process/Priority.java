@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
 import lamplighter.protocol.time.Spans;
@@ -67,6 +68,17 @@ public final class Priority {
         boolean raised =
                 Linux.nice() == 0 && (!Files.exists(OWN_SESSION) || trySetOwnSession(-GAP)) && trySetThreads(-GAP);
         return raised ? 0 : belowAgent();
+    }
+
+    /** Whether a guard of this agent could be raised. It is tried on a thread that then ends. */
+    public static boolean canRaiseGuard() {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            Linux.trySetNice(0, GUARD_NICE);
+                            return isRaised();
+                        },
+                        trial -> Thread.ofPlatform().start(trial))
+                .join();
     }
 
     static void raiseGuard() {

@@ -228,6 +228,23 @@ class DriverIT {
         assertThat(edge.served("shop.test").path("app").asText()).isEqualTo("shop.test");
     }
 
+    @Test
+    void aGuardThatStallsAsTheLeaseEndsIsNotWaitedFor() throws IOException {
+        cluster.ok("cluster", "set", "lease=2s");
+        Daemon box = startBox("");
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+        try (var objects = cluster.storedObjects()) {
+            await().atMost(PATIENCE).until(() -> objects.text("beats/a").contains("\"leaseMillis\":2000,"));
+        }
+
+        Daemon.signal("STOP", List.of(guardOf(box), cluster.store().process().toHandle()));
+
+        Probe.awaitGone(List.of(app));
+        await().atMost(PATIENCE).until(() -> box.log().contains("its guard stopped answering"));
+        assertThat(box.log()).contains("when its freeze was due");
+    }
+
     private static void run(String... command) throws Exception {
         assertThat(new ProcessBuilder(command).inheritIO().start().waitFor()).isZero();
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
@@ -134,6 +135,24 @@ class IsolationIT {
                 Path session = Path.of("/proc/" + worker.pid() + "/autogroup");
                 await().atMost(PATIENCE).until(() -> !Files.readString(session).endsWith(" nice 0\n"));
             }
+        }
+    }
+
+    @Test
+    void boxWhoseGuardCannotOutrankItsAppsStartsOnlyIfAskedTo() throws Exception {
+        var probe = new Probe(dir);
+        var wrapper = new ArrayList<>(List.of("env", "-u", "LAMPLIGHTER_ALLOW_LATE_FREEZE", "prlimit", "--nice=0:0"));
+        if (Files.getAttribute(dir, "unix:uid").equals(0)) {
+            wrapper.addAll(List.of("setpriv", "--bounding-set=-sys_nice"));
+        }
+        try (var cluster = Cluster.start(dir)) {
+            Daemon refused = cluster.boxUnder(wrapper, "a", probe.boxFlags());
+            await().atMost(PATIENCE).until(() -> !refused.process().isAlive());
+            assertThat(refused.process().exitValue()).isEqualTo(2);
+            assertThat(refused.log()).contains("add --allow-late-freeze");
+
+            cluster.boxUnder(wrapper, "b", probe.boxFlags("--allow-late-freeze"));
+            cluster.awaitSettled(1);
         }
     }
 

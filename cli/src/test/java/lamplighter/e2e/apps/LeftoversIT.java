@@ -86,6 +86,29 @@ class LeftoversIT {
     }
 
     @Test
+    void theAgentFreezesTheAppsAtALapseThoughItsGuardHasStalled() {
+        Daemon box = cluster.box("a", probe.boxFlags());
+        long generation =
+                edge.served("shop.test").at("/env/LAMPLIGHTER_GENERATION").asLong();
+        List<Long> pids = probe.awaitRunning("shop.test", generation);
+        ProcessHandle guard = DriverIT.guardOf(box);
+        Daemon.signal(
+                "STOP",
+                List.of(
+                        box.process().toHandle(),
+                        guard,
+                        cluster.store().process().toHandle()));
+        await().pollDelay(Duration.ofSeconds(20)).atMost(PATIENCE).until(() -> true); // Any lease is over.
+
+        box.signal("CONT");
+
+        await().atMost(PATIENCE)
+                .pollInterval(Duration.ofMillis(10))
+                .until(() -> !guard.isAlive() || pids.stream().allMatch(pid -> Probe.state(pid) == 'T'));
+        assertThat(guard.isAlive()).isTrue();
+    }
+
+    @Test
     void aBoxOfTheSameNameAndEndpointInAnotherNetworkNamespaceLeavesTheAppsAlone() throws Exception {
         assumeTrue(new ProcessBuilder("unshare", "-nm", "true").start().waitFor() == 0, "no namespace can be made");
         Daemon box = cluster.box("a", probe.boxFlags());

@@ -1,0 +1,13 @@
+# K6: a thawed machine's apps run for an instant
+
+**Found by** the drills. **Not fixed: no fix exists.**
+
+**How it shows.** A whole machine is paused past its lease. When it thaws, its apps run beside their successors until the guard stops them. If the pause was hidden from its clock, that takes the rest of the lease, and the box answers requests that still reach it.
+
+**Why it cannot be fixed.** To the bucket and the other boxes, a machine that is paused for ten minutes looks for those minutes exactly like one that has lost power. Promise 4 has them take over from the second within 60 s, so they take over from the first.
+At the thaw, each core goes on with the instruction at which it was stopped, which may be an app's. Nothing of the box's runs first: even a timer in the kernel fires only after the core has resumed, and a write that the app had already handed to the kernel leaves all the same.
+So either the takeover waits for proof that the machine is off, which breaks promise 4, or the app runs for an instant.
+
+With a hidden pause, the machine's memory and clocks are those of a machine that was never paused, so it acts like one until something from outside reaches it. Asking the bucket before each reply would only move the gap to between that answer and the reply.
+
+**What holds regardless.** Commits are fenced by the bucket and need no clock (`GuardIT.commitOfAnAppThatWakesFromAMachinePauseIsRefused`). An edge forwards only to the bound incarnation. Other storage must be fenced by `LAMPLIGHTER_GENERATION`.
