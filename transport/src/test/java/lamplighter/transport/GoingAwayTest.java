@@ -9,10 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import lamplighter.transport.http.Exchange;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream that is ended on purpose ends as its protocol says. */
 class GoingAwayTest {
     private static final String CLOSE_1012 = "\u0088\2\3\u00f4";
+    private static final String MASKED_PING = "\u0089\u0080abcd";
 
     @AutoClose
     final Chain chain = new Chain();
@@ -79,20 +82,38 @@ class GoingAwayTest {
     }
 
     @Test
-    void anEventStreamEnds() throws Exception {
-        client.send(GET);
-        try (var app = chain.accept().send("HTTP/1.1 200 OK\nContent-Type: text/event-stream\n\n")) {
-            client.head();
-            assertThat(goAway()).isTrue();
-            assertThat(client.chunk()).isEmpty();
-            assertThat(app.rest()).startsWith("GET");
+    void aClientThatIsBehindAndStillSendsGetsItsCloseFrame() throws Exception {
+        try (var app = openWebSocket()) {
+            var drained = chain.edgeRelay.drain();
+            app.rest();
+            for (int i = 0; i < 10; i++) {
+                Thread.sleep(500);
+                client.sendExactly(MASKED_PING);
+            }
+            assertThat(drained).isNotDone();
+            assertThat(client.rest()).isEqualTo(CLOSE_1012);
+            client.close();
+            drained.get(30, SECONDS);
         }
     }
 
     @Test
-    void noOtherReplyIsMadeToLookWhole() throws Exception {
+    void anAppThatStillSendsIsNotResetBeforeItReadsItsCloseFrame() throws Exception {
+        try (var app = openWebSocket()) {
+            goAway();
+            client.rest();
+            for (int i = 0; i < 100; i++) {
+                app.sendExactly("\u0081\4more");
+            }
+            assertThat(app.rest()).startsWith("\u0088\u0082");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text/plain", "text/event-stream"})
+    void noOtherReplyIsMadeToLookWhole(String type) throws Exception {
         client.send(GET);
-        try (var app = chain.accept().send("HTTP/1.1 200 OK\n\n")) {
+        try (var app = chain.accept().send("HTTP/1.1 200 OK\nContent-Type: " + type + "\n\n")) {
             client.head();
             assertThat(goAway()).isFalse();
             app.send("more");

@@ -104,13 +104,44 @@ class LimitsTest {
     @Test
     void connectionsOverTheLimitAreRefusedAndTheRestAreServed() throws IOException {
         try (var chain = new Chain(Chain.limits(1, 1000, LONG));
-                var first = chain.client()) {
-            chain.onEdge = exchange -> exchange.refuse(HttpResponseStatus.NOT_FOUND, "unknown", "No.");
-            assertThat(first.send(GET).read().status()).isEqualTo(404);
+                var first = chain.client().send(GET);
+                var app = chain.accept()) {
             try (var second = chain.client()) {
                 assertThat(second.send(GET).read().refusal()).isEqualTo("overloaded");
             }
+            app.read();
+            app.send(OK);
+            assertThat(first.read().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void theLongestIdleConnectionGivesWayToANewcomerAndIsToldSo() throws IOException {
+        try (var chain = new Chain(Chain.limits(2, 1000, LONG));
+                var first = chain.client();
+                var second = chain.client()) {
+            chain.onEdge = exchange -> exchange.refuse(HttpResponseStatus.NOT_FOUND, "unknown", "No.");
             assertThat(first.send(GET).read().status()).isEqualTo(404);
+            assertThat(second.send(GET).read().status()).isEqualTo(404);
+            try (var newcomer = chain.client()) {
+                assertThat(newcomer.send(GET).read().status()).isEqualTo(404);
+            }
+            assertThat(first.read().refusal()).isEqualTo("overloaded");
+            assertThat(first.rest()).isEmpty();
+            assertThat(second.send(GET).read().status()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void theTimeForAReplyDoesNotRunWhileTheRequestIsHeld() throws IOException {
+        try (var chain = new Chain(Chain.limits(10, 1000, Duration.ofSeconds(3)))) {
+            chain.onEdge = exchange -> {
+                var _ = exchange.eventLoop()
+                        .schedule(() -> exchange.refuse(HttpResponseStatus.NOT_FOUND, "unknown", "No."), 6, SECONDS);
+            };
+            try (var client = chain.client()) {
+                assertThat(client.send(GET).read().status()).isEqualTo(404);
+            }
         }
     }
 

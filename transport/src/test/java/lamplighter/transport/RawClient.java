@@ -105,6 +105,10 @@ public final class RawClient implements AutoCloseable {
         return line.toString(ISO_8859_1).stripTrailing();
     }
 
+    public void shutOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
     public void reset() throws IOException {
         socket.setSoLinger(true, 0);
         socket.close();

@@ -10,6 +10,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** It is for the app to say whether it wants a body, and the client hears what it says. */
@@ -92,9 +93,25 @@ class UploadTest {
     }
 
     @Test
-    void aClientThatReadsOnlyAfterASlowUploadGetsTheEarlyReply() throws Exception {
+    void soDoesASuccessWithNoLengthThatTheAppEndedBeforeTheReset() throws Exception {
+        for (int round = 0; round < 100; round++) {
+            try (var client = chain.client()) {
+                Thread sender = Thread.startVirtualThread(() -> upload(client, 8, 0));
+                try (var app = chain.accept()) {
+                    app.head();
+                    app.send("HTTP/1.0 200 OK\n\nthanks").shutOutput();
+                }
+                sender.join();
+                assertThat(client.read().body()).isEqualTo("thanks");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8,500", "3,4000"})
+    void aClientThatReadsOnlyAfterASlowUploadGetsTheEarlyReply(int mebibytes, int pauseMillis) throws Exception {
         try (var client = chain.client()) {
-            var sent = new FutureTask<>(() -> upload(client, 8, 500));
+            var sent = new FutureTask<>(() -> upload(client, mebibytes, pauseMillis));
             Thread.startVirtualThread(sent);
             try (var app = chain.accept()) {
                 app.head();

@@ -151,11 +151,11 @@ public final class AdmittedRequest implements Observer {
         return isWebSocket() || (withApp && since.plus(drain).isBefore(now));
     }
 
-    /** Its app is about to stop. Repeated until it has ended. A reply that its client cannot resume must not look whole. */
+    /** Its app is about to stop. Repeated until it has ended. No reply that is cut looks whole. */
     void cut(LocalTick now) {
         if (!hasReachedApp()) {
             turnAway(Refusal.MOVING);
-        } else if (isReopenedByClient() && closeBy == null) {
+        } else if (isWebSocket() && closeBy == null) {
             closeBy = now.plus(CLOSE_TIMEOUT);
             exchange.goAway();
         } else if (closeBy == null || closeBy.isBefore(now)) {

@@ -182,7 +182,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     }
 
     private void failToListen(Duration within) {
-        kill();
+        kill("it stopped listening and is being restarted");
         failure = "accepted no connection within " + within.toMillis() + " ms";
     }
 
@@ -242,12 +242,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     private void hung() {
         if (state == State.AWAKE) {
-            // First, or a reply that ends with its connection would look whole.
-            forwarded.stream()
-                    .filter(AdmittedRequest::hasReachedApp)
-                    .toList()
-                    .forEach(request -> request.fail(GATEWAY_TIMEOUT, "it hung and is being restarted"));
-            kill();
+            kill("it hung and is being restarted");
             host.metrics().hung();
             failure = "hung: it answered nothing for " + Spans.text(host.hangTimeout());
         }
@@ -323,7 +318,16 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public void kill() {
+        kill("it had to stop");
+    }
+
+    /** Fails its requests first, or a reply that ends with its connection would look whole. */
+    private void kill(String why) {
         if (state != State.ASLEEP) {
+            forwarded.stream()
+                    .filter(AdmittedRequest::hasReachedApp)
+                    .toList()
+                    .forEach(request -> request.fail(GATEWAY_TIMEOUT, why));
             end();
             host.launcher().kill(run);
         }

@@ -43,7 +43,6 @@ final class QuietMoment {
     private final LocalTick began;
     private final Map<Route, Duration> longestOn = new HashMap<>();
     private final Set<Route> seenToEnd = new HashSet<>();
-    private final Set<Route> endless = new HashSet<>();
     private final Map<String, Integer> newRoutesOf = new HashMap<>();
     private List<AdmittedRequest> longOnes = List.of();
     private Duration oldest = Duration.ZERO;
@@ -64,9 +63,6 @@ final class QuietMoment {
     void await(Consumer<Boolean> quiet) {
         LocalTick now = scheduler.now();
         List<AdmittedRequest> inFlight = slot.inFlight(concerns);
-        inFlight.stream()
-                .filter(request -> request.isReopenedByClient() && request.isLasting(now, drain))
-                .forEach(request -> endless.add(request.route()));
         List<AdmittedRequest> awaited =
                 inFlight.stream().filter(request -> !mayCut(request, now)).toList();
         boolean wouldCut = awaited.size() < inFlight.size()
@@ -98,17 +94,14 @@ final class QuietMoment {
         Route route = request.route();
         Duration longest = longestOn.get(route);
         return longest != null
-                && !endless.contains(route)
                 && !(seenToEnd.contains(route)
                         && longest.multipliedBy(MUCH_SHORTER).compareTo(oldest) < 0);
     }
 
-    /** Each request gets the drain timeout from when the wait or the request began, and all of them twice that. */
+    /** Each request gets the drain timeout from when the wait or the request began, and all of them twice that. An event stream gets it only from its own start. */
     boolean mayCut(AdmittedRequest request, LocalTick now) {
         LocalTick deadline = began.orLater(request.since()).plus(drain).orEarlier(began.plus(drain.multipliedBy(2)));
-        return request.isWebSocket()
-                || (request.isReopenedByClient() && endless.contains(request.route()))
-                || deadline.isBefore(now);
+        return (request.isReopenedByClient() && request.isLasting(now, drain)) || deadline.isBefore(now);
     }
 
     private void noteLongRequests(List<AdmittedRequest> awaited, LocalTick now) {

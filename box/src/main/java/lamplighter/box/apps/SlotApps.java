@@ -1,7 +1,5 @@
 package lamplighter.box.apps;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -160,7 +158,8 @@ final class SlotApps {
         leaving = false; // Or an app whose last request ends below would be asked to stop gently.
         leave();
         // The requests first, or a reply that ends with its connection would look whole.
-        requests(_ -> true).forEach(request -> request.fail(BAD_GATEWAY, "the box no longer owns the app"));
+        // They end as in the box's death, so that an edge may give a read to the next owner.
+        requests(_ -> true).forEach(request -> request.exchange().cutOff());
         leaving = true;
         apps.values().forEach(usage -> usage.app.kill());
         review();

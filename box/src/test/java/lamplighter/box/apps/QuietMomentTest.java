@@ -90,7 +90,7 @@ class QuietMomentTest {
     }
 
     @Test
-    void atTheDrainTimeoutAStreamThatCanBeReopenedEndsAndAnyOtherIsCutOff() throws Exception {
+    void whatIsCutAtTheDrainTimeoutNeverLooksWhole() throws Exception {
         fixture.drainTimeout = ofMillis(500);
         var feed = fixture.open().send("GET", "news", "/events");
         var answer = fixture.send("POST", "news", "/events");
@@ -102,9 +102,26 @@ class QuietMomentTest {
         assertThat(awaitQuiet(true).get()).isTrue();
         retire().get();
 
-        assertThat(feed.get().body()).isEqualTo("data: first\n\n");
+        assertThatThrownBy(feed::get).hasCauseInstanceOf(IOException.class);
         assertThatThrownBy(answer::get).hasCauseInstanceOf(IOException.class);
         assertThat(poll.get().statusCode()).isEqualTo(504);
+    }
+
+    @Test
+    void anOldEventStreamDoesNotShortenTheTimeOfAYoungOneOnItsPath() throws Exception {
+        fixture.drainTimeout = ofSeconds(6);
+        var _ = fixture.open().send("GET", "model", "/events");
+        fixture.nextOpen();
+        Thread.sleep(fixture.drainTimeout);
+        var young = fixture.send("GET", "model", "/events");
+        var streaming = fixture.nextOpen();
+
+        var quiet = awaitQuiet(true);
+        assertStillWaiting(quiet, ofMillis(500));
+        finish(streaming, "data: done\n\n");
+
+        assertThat(quiet.get()).isTrue();
+        assertThat(young.get().body()).endsWith("done\n\n");
     }
 
     @Test

@@ -160,8 +160,8 @@ class RequestGateTest {
         apps.killAll(() -> killed.complete(null));
 
         killed.get();
-        assertThat(post.get().statusCode()).isEqualTo(502);
-        assertThat(refusal(post)).isNull();
+        // With no answer at all, the edge treats it as it does the requests of a box that has died.
+        assertThatThrownBy(post::get).hasCauseInstanceOf(IOException.class);
     }
 
     @Test

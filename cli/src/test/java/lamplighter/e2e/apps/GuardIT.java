@@ -2,9 +2,11 @@ package lamplighter.e2e.apps;
 
 import static lamplighter.e2e.Cluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -135,7 +137,8 @@ class GuardIT {
             while (scene.box().process().isAlive()) {
                 assertThat(edge.request("POST", scene.app(), "/").statusCode()).isEqualTo(200);
             }
-            events.readThrough("\r\n0\r\n\r\n"); // Its last chunk.
+            assertThatThrownBy(() -> events.readThrough("\r\n0\r\n\r\n")) // What was cut has no last chunk.
+                    .isInstanceOf(EOFException.class);
         }
 
         assertThat(slow.get().body()).isEqualTo("slow");

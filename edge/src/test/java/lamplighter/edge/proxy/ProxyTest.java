@@ -221,6 +221,24 @@ class ProxyTest implements Routing {
         }
     }
 
+    @Test
+    void theTimeThatABoxHasToTakeAConnectionBeginsWithTheFirstDial() throws Exception {
+        start();
+        decision = new Decision.Hold(Refusal.BUCKET_AWAY);
+        var reply = post();
+        Runnable wake = waiters.poll(30, SECONDS);
+        Thread.sleep(10_500);
+        try (var unused = new Socket()) {
+            unused.bind(ANY_PORT);
+            decision = routeTo("b", 1, "127.0.0.1:" + unused.getLocalPort());
+            wake.run();
+            assertThat(waiters.poll(15, SECONDS)).as("it is held again").isNotNull();
+        }
+        decision = box("b", 1, this::serve);
+
+        assertThat(reply.join().statusCode()).isEqualTo(200);
+    }
+
     @ParameterizedTest
     @CsvSource({"GET, true, 200", "HEAD, true, 200", "GET, false, 502", "DELETE, true, 502"})
     void onlyAReadGoesToTheHeirOfABoxThatLeftItUnansweredAndOnlyIfAskedTo(String method, boolean retryReads, int status)

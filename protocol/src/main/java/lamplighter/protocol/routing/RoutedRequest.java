@@ -41,6 +41,9 @@ public abstract class RoutedRequest {
     private boolean knewOwner;
     private Duration pause = FIRST_PAUSE;
     private @Nullable LocalTick waitingSince;
+    /** Since when the route that was last tried has taken no connection, with no other reason to wait in between. */
+    private @Nullable LocalTick undeliveredSince;
+
     private @Nullable Duration waited;
     private HeldRequests.@Nullable Account place;
     private boolean awaiting;
@@ -87,12 +90,17 @@ public abstract class RoutedRequest {
     /** The box's gate turned the request away. */
     protected final void refusedByBox(Refusal refusal) {
         noteReply();
+        undeliveredSince = null;
         routeAgain(refusal, held.timeout());
     }
 
     /** The box took no connection, or closed one before it read the request. */
     protected final void undelivered() {
-        routeAgain(Refusal.UNREACHABLE, Spans.min(UNDELIVERED_TIMEOUT, held.timeout()));
+        if (undeliveredSince == null) {
+            undeliveredSince = scheduler().now();
+        }
+        Duration heldBefore = waitingSince == null ? Duration.ZERO : undeliveredSince.since(waitingSince);
+        routeAgain(Refusal.UNREACHABLE, Spans.min(heldBefore.plus(UNDELIVERED_TIMEOUT), held.timeout()));
     }
 
     /**
@@ -121,6 +129,9 @@ public abstract class RoutedRequest {
     }
 
     private void act(Decision decision) {
+        if (!decision.equals(tried)) {
+            undeliveredSince = null;
+        }
         switch (decision) {
             case Decision.Forward route -> {
                 if (droppedBy.contains(route.owner().incarnation())) {

@@ -53,6 +53,7 @@ final class Attempt {
     private boolean borrowed;
     private @Nullable HttpResponse headAlone;
     private boolean reusable;
+    private boolean endsByClosing;
     private boolean resetEndsReply;
 
     Attempt(
@@ -129,9 +130,9 @@ final class Attempt {
         } else if (piece instanceof HttpResponse head) {
             receivedHead(head);
         } else if (state == State.REPLYING && piece instanceof LastHttpContent last) {
-            if (outbound != null && outbound.isBroken() && !outbound.isOpen() && !resetEndsReply) {
-                last.release(); // The decoder takes a reset for the end of a body that states no length.
-                fail("the connection broke");
+            if (outbound != null && endsByClosing) {
+                last.release();
+                closedByUpstream(outbound);
                 return;
             }
             if (!last.trailingHeaders().isEmpty()) {
@@ -152,6 +153,23 @@ final class Attempt {
                 exchange.refused(refusal);
             }
         }
+    }
+
+    /** The decoder takes any close for the end of a body that states no length, be it a reset or the app's death. */
+    private void closedByUpstream(Outbound connection) {
+        if (connection.mayHaveLostInput() && !resetEndsReply) {
+            fail("the connection broke");
+            return;
+        }
+        release(true);
+        reply.flush();
+        exchange.confirmClose(byTheApp -> {
+            if (byTheApp) {
+                reply.send(LastHttpContent.EMPTY_LAST_CONTENT);
+            } else {
+                exchange.broken("it was killed");
+            }
+        });
     }
 
     private void receivedHead(HttpResponse head) {
@@ -195,6 +213,7 @@ final class Attempt {
             resetEndsReply = !upload.isEmpty() && head.status().code() >= 300;
             upload.commit();
             if (ReplyDecoder.mayHaveBody(isHead(), head) && HttpUtil.getContentLength(head, -1L) != 0) {
+                endsByClosing = !HttpUtil.isContentLengthSet(head) && !HttpUtil.isTransferEncodingChunked(head);
                 reply.send(head);
             } else {
                 headAlone =
@@ -276,6 +295,7 @@ final class Attempt {
         if (state == State.OVER) {
             return;
         }
+        boolean wasTunnel = state == State.TUNNEL;
         state = State.OVER;
         upload.stopSending();
         Outbound connection = outbound;
@@ -284,7 +304,9 @@ final class Attempt {
         if (connection == null) {
             return;
         }
-        if (!replied) {
+        if (wasTunnel) {
+            connection.closeGently();
+        } else if (!replied) {
             connection.close();
         } else if (reusable && upload.hasEnded() && connection.isClean()) {
             loop.acquirer().giveBack(connection);

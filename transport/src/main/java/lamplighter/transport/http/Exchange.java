@@ -18,7 +18,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * but {@link #eventLoop} on that event loop. Once the exchange has ended, the calls that act on it do nothing.
  */
 public final class Exchange {
+    /** An abandoned upstream's reply may be whole, and wait in the buffers for a slow client. It is read until this silence. */
+    private static final Duration LAST_BYTES = Duration.ofSeconds(1);
+
     private final Inbound inbound;
     private final Loop loop;
     private final HttpRequest request;
@@ -38,6 +43,7 @@ public final class Exchange {
     private String app;
     private Shares.@Nullable Place place;
     private boolean wasLost;
+    private boolean abandoned;
     private int unreportedBytes;
     private boolean awaitsTurn;
     private Observer observer = Observer.NONE;
@@ -164,9 +170,9 @@ public final class Exchange {
     }
 
     /**
-     * Ends a stream so that its client opens it again. An event stream ends at once. A WebSocket gets a close frame with
-     * code 1012, and its app one with 1001, once the frame on its way to the client has passed; {@link #fail} it if that
-     * takes too long. False, and nothing is done, if the reply has not begun or is no such stream.
+     * Ends a WebSocket so that its client opens it again. The client gets a close frame with code 1012, and the app one with
+     * 1001, once the frame on its way to the client has passed; {@link #fail} it if that takes too long. False, and nothing
+     * is done, if the reply has not begun or is no WebSocket.
      */
     public boolean goAway() {
         return open && reply.goAway();
@@ -188,11 +194,18 @@ public final class Exchange {
         reply.dropHeld();
         if (reply.hasBegun()) {
             response.release();
+            cutOff();
+        } else {
+            reply.sendUnchecked(response);
+        }
+    }
+
+    /** Ends the exchange as the death of this process would: its client sees a reply that is incomplete, or none. */
+    public void cutOff() {
+        if (open) {
             reply.flush();
             end();
             inbound.cutOff();
-        } else {
-            reply.sendUnchecked(response);
         }
     }
 
@@ -285,13 +298,18 @@ public final class Exchange {
         }
     }
 
+    void confirmClose(Consumer<Boolean> byTheApp) {
+        observer.confirmClose(byTheApp);
+    }
+
     void broken(String why) {
         fail(BAD_GATEWAY, "The app may have seen the request, but " + why + ".");
     }
 
     void abandon(Set<Upstream> gone) {
         if (attempt != null && gone.contains(attempt.upstream())) {
-            attempt.fail("it is no longer served there");
+            abandoned = true;
+            checkTimeouts(System.nanoTime());
         }
     }
 
@@ -330,17 +348,24 @@ public final class Exchange {
         return (upload.hasRoom() && !awaitsTurn) || (upload.hasEnded() && !upgrade);
     }
 
+    /** While it waits to be forwarded, its handler keeps the time. */
     void checkTimeouts(long now) {
         long still = now - progressedAt;
         Limits limits = loop.limits();
         boolean clientsTurn = !upload.hasEnded() && upload.hasRoom() && !expectation.isOpen();
-        if (!inbound.channel().isWritable() || (clientsTurn && !reply.hasBegun())) {
-            if (still > limits.stall().toNanos()) {
+        boolean writable = inbound.isWritable();
+        if (abandoned
+                && attempt != null
+                && (!reply.hasBegun() || upgrade || (writable && still > LAST_BYTES.toNanos()))) {
+            abandoned = false;
+            attempt.fail("it is no longer served there");
+        } else if (!writable || (clientsTurn && !reply.hasBegun())) {
+            if (still > limits.stall().toNanos() && (writable || !inbound.tookBytesWithin(limits.stall()))) {
                 reply.closeAfterwards();
                 fail(REQUEST_TIMEOUT, "The client stalled.");
             }
-        } else if (still > (reply.hasBegun() ? limits.quiet() : limits.reply()).toNanos()) {
-            if (attempt != null && !attempt.mayHaveReachedApp()) {
+        } else if (attempt != null && still > (reply.hasBegun() ? limits.quiet() : limits.reply()).toNanos()) {
+            if (!attempt.mayHaveReachedApp()) {
                 refuse(SERVICE_UNAVAILABLE, Answers.OVERLOADED, "No connection towards the app came free in time.");
             } else {
                 fail(GATEWAY_TIMEOUT, "The app may have seen the request, but did not answer in time.");
@@ -383,7 +408,7 @@ public final class Exchange {
 
     void finished(boolean keepAlive) {
         if (!upload.hasEnded()) {
-            inbound.lingerForUpload();
+            inbound.lingerForSender();
         }
         end();
         inbound.replied(keepAlive, saidLast);

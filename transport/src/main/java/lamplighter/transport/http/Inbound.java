@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -35,10 +34,10 @@ final class Inbound extends Connection {
     private static final System.Logger LOG = System.getLogger(Inbound.class.getName());
     /** Pieces of pipelined requests. Beyond this the connection closes after the current reply. */
     private static final int MAX_BACKLOG = 256;
-    /** How long input is still discarded after the last reply, since a reset could destroy that reply unread. */
+    /** How long input is still discarded after the last reply is delivered, since a reset could destroy that reply unread. */
     private static final Duration LINGER = Duration.ofSeconds(2);
-    /** The same while an upload keeps coming: many clients read an early reply only once they have sent it all. */
-    private static final Duration UPLOAD_LINGER = Duration.ofSeconds(30);
+    /** The same for a client that may send more before it reads to the end: the rest of an upload, or a WebSocket's frames. */
+    private static final Duration SENDERS_LINGER = Duration.ofSeconds(30);
     /** While draining, a busy client is left time to send one more request, whose reply tells it to reconnect. */
     private static final Duration DRAINING_IDLE = Duration.ofSeconds(1);
 
@@ -53,7 +52,8 @@ final class Inbound extends Connection {
     private boolean closing;
     private boolean lingering;
     private long idleSince = System.nanoTime();
-    private long lingersUntil = idleSince;
+    private Duration linger = LINGER;
+    private long deliveringAt = idleSince;
 
     Inbound(Channel channel, Loop loop) {
         super(channel);
@@ -72,9 +72,6 @@ final class Inbound extends Connection {
     @Override
     public void channelRead(ChannelHandlerContext context, Object piece) {
         dispatching = true;
-        if (lingering && System.nanoTime() - lingersUntil < 0) {
-            idleSince = System.nanoTime();
-        }
         if (backlog.isEmpty() && (!(piece instanceof HttpRequest) || isReadyForRequest())) {
             dispatch(piece);
         } else if (backlog.size() < MAX_BACKLOG) {
@@ -105,11 +102,12 @@ final class Inbound extends Connection {
     }
 
     private void begin(HttpRequest request) {
+        loop.idleClients().remove(this);
         headRequest = request.method().equals(HttpMethod.HEAD);
         Rejection rejection = Rejection.of(request, loop.limits());
         if (rejection != null) {
             ReferenceCountUtil.release(request);
-            lingerForUpload();
+            lingerForSender();
             reject(rejection);
         } else {
             exchange = new Exchange(this, loop, request);
@@ -144,8 +142,8 @@ final class Inbound extends Connection {
         setReading(backlog.isEmpty() && (exchange == null || exchange.wantsInput()));
     }
 
-    void lingerForUpload() {
-        lingersUntil = System.nanoTime() + UPLOAD_LINGER.toNanos();
+    void lingerForSender() {
+        linger = SENDERS_LINGER;
     }
 
     void resetOnCloseUntilFlushed() {
@@ -165,6 +163,9 @@ final class Inbound extends Connection {
             closeWhenFlushed();
         } else if (!keepAlive) {
             closeGently();
+        } else {
+            linger = LINGER;
+            loop.idleClients().add(this);
         }
         advance();
     }
@@ -174,8 +175,13 @@ final class Inbound extends Connection {
         long idle = now - idleSince;
         if (exchange != null) {
             exchange.checkTimeouts(now);
+        } else if (lingering && !isDelivering()) {
+            if (now - deliveringAt > linger.toNanos()) {
+                cutOff();
+            }
         } else if (closing || !channel.isWritable()) {
-            if (idle > (lingering ? LINGER : limits.stall()).toNanos()) {
+            deliveringAt = now;
+            if (idle > limits.stall().toNanos() && !tookBytesWithin(limits.stall())) {
                 cutOff();
             }
         } else if (decoder.isWithinHead()) {
@@ -222,10 +228,9 @@ final class Inbound extends Connection {
         stopTakingRequests();
         stopDecoding();
         updateReading();
-        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
+        shutOutput(() -> {
             lingering = true;
-            idleSince = System.nanoTime();
-            var _ = ((DuplexChannel) channel).shutdownOutput();
+            deliveringAt = System.nanoTime();
         });
     }
 
@@ -238,6 +243,7 @@ final class Inbound extends Connection {
 
     private void stopTakingRequests() {
         takesRequests = false;
+        loop.idleClients().remove(this);
         backlog.forEach(ReferenceCountUtil::release);
         backlog.clear();
     }
@@ -255,6 +261,7 @@ final class Inbound extends Connection {
     }
 
     void becomeTunnel() {
+        lingerForSender();
         channel.pipeline().remove(HttpResponseEncoder.class);
         stopDecoding();
         if (!backlog.isEmpty()) {

@@ -38,6 +38,7 @@ final class Loop {
     private final Handler handler;
     private final @Nullable MutualTls toBoxes;
     private final Pool pool;
+    private final IdleClients idleClients;
     private final ConnectionAcquirer acquirer;
     private final Set<Inbound> inbounds = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -52,6 +53,7 @@ final class Loop {
         this.handler = handler;
         this.toBoxes = toBoxes;
         places = new Shares(SHARE_FACTOR, () -> Math.max(descriptors.incomingPerLoop(), inbounds.size()));
+        idleClients = new IdleClients(eventLoop, toBoxes == null ? Answers.CLOSING : Answers.OVERLOADED);
         pool = new Pool(limits.upstreamIdle());
         acquirer = new ConnectionAcquirer(this, pool, descriptors);
         sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
@@ -176,6 +178,10 @@ final class Loop {
     /** The incoming connections that requests occupy. */
     Shares places() {
         return places;
+    }
+
+    IdleClients idleClients() {
+        return idleClients;
     }
 
     BandwidthScheduler bandwidth() {

@@ -2,6 +2,7 @@ package lamplighter.transport.http;
 
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.function.Consumer;
 
 /** Follows one {@link Exchange}, on its event loop. */
 public interface Observer {
@@ -20,6 +21,14 @@ public interface Observer {
 
     /** The upstream has sent a head: of a reply, an interim reply or a refusal. */
     default void replied() {}
+
+    /**
+     * The upstream has closed a connection whose reply has no other end. The reply is whole only if the verdict, on the event
+     * loop, is that the app meant it.
+     */
+    default void confirmClose(Consumer<Boolean> byTheApp) {
+        byTheApp.accept(true);
+    }
 
     /** A box refused the request, so no app saw it. The exchange is waiting again. */
     default void refused(Exchange exchange, String reason) {

@@ -2,21 +2,33 @@ package lamplighter.transport.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.NotYetConnectedException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt}. */
 final class Outbound extends Connection {
+    /** How long a tunnel's last bytes have to arrive. */
+    private static final Duration LINGER = Duration.ofSeconds(5);
+
+    /** When a peer closes, all that the kernel holds is read at once, whether or not the client takes any. */
+    private static final int APP_RECEIVE_BYTES = 128 * 1024;
+
     private final Pool pool;
     private final Upstream upstream;
     private final ReplyDecoder decoder;
     private @Nullable Attempt attempt;
     private boolean broken;
+    private boolean inputIntact = true;
+    private boolean lingering;
     private long idleSince;
 
     Outbound(Channel channel, Upstream upstream, Pool pool, Limits limits) {
@@ -26,6 +38,9 @@ final class Outbound extends Connection {
         decoder = new ReplyDecoder(upstream, limits);
         // A failed write must not close the socket: the reply that explains it may be waiting there.
         channel.config().setAutoClose(false);
+        if (!upstream.isBox()) {
+            channel.config().setOption(ChannelOption.SO_RCVBUF, APP_RECEIVE_BYTES);
+        }
         channel.pipeline().addLast(new HttpRequestEncoder(), decoder, this);
     }
 
@@ -64,6 +79,11 @@ final class Outbound extends Connection {
         return broken;
     }
 
+    /** Whether it broke before the peer had ended its side in order. */
+    boolean mayHaveLostInput() {
+        return !inputIntact;
+    }
+
     /** While a reply's last piece is being handled: whether the connection holds nothing but that reply. */
     boolean isClean() {
         return isOpen() && !broken && !decoder.hasLeftovers();
@@ -78,6 +98,16 @@ final class Outbound extends Connection {
         close();
     }
 
+    /** Discards input until the peer closes too, since a reset could destroy what it has yet to read. */
+    void closeGently() {
+        attempt = null;
+        lingering = true;
+        setReading(true);
+        shutOutput(() -> {});
+        var deadline = channel.eventLoop().schedule(this::close, LINGER.toNanos(), TimeUnit.NANOSECONDS);
+        var _ = channel.closeFuture().addListener(_ -> deadline.cancel(false));
+    }
+
     void close() {
         attempt = null;
         Sockets.closeNow(channel);
@@ -88,9 +118,10 @@ final class Outbound extends Connection {
         if (attempt != null) {
             attempt.received(piece);
         } else {
-            // Nothing was asked: a box's farewell.
             ReferenceCountUtil.release(piece);
-            close();
+            if (!lingering) {
+                close(); // Nothing was asked, so it is a box's farewell.
+            }
         }
     }
 
@@ -119,7 +150,10 @@ final class Outbound extends Connection {
     /** After an error of the socket, what it has received is still read, and the close follows by itself. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        broken = true;
+        if (!broken) {
+            broken = true;
+            inputIntact = isBrokenPipe(cause);
+        }
         if (attempt != null && (cause instanceof IOException || cause instanceof NotYetConnectedException)) {
             attempt.stoppedListening();
             return;
@@ -128,5 +162,12 @@ final class Outbound extends Connection {
             attempt.fail("the connection broke");
         }
         close();
+    }
+
+    /** Linux reports a reset as EPIPE only if the peer's FIN, and so all of its bytes, came first. */
+    private static boolean isBrokenPipe(@Nullable Throwable error) {
+        return error instanceof Errors.NativeIoException failure
+                ? failure.expectedErr() == Errors.ERRNO_EPIPE_NEGATIVE
+                : error != null && isBrokenPipe(error.getCause());
     }
 }

@@ -86,11 +86,16 @@ public final class Relay implements AutoCloseable {
         Loop loop = loopOf(channel);
         if (loop.isDraining()) {
             turnAway(channel, Answers.CLOSING);
-        } else if (descriptors.isOverloaded()) {
+        } else if (descriptors.isOverloaded() && !dismissIdleClient(loop)) {
             turnAway(channel, Answers.OVERLOADED);
         } else {
             loop.add(channel);
         }
+    }
+
+    private boolean dismissIdleClient(Loop own) {
+        return own.idleClients().dismissOne()
+                || loops.values().stream().anyMatch(other -> other.idleClients().dismissOne());
     }
 
     /** Refuses the connection's first request unread, and closes it. On its event loop only. */
@@ -99,7 +104,7 @@ public final class Relay implements AutoCloseable {
         loopOf(channel).add(channel).turnAway(reason);
     }
 
-    /** Closes every connection to the upstream. A request in flight is {@linkplain Observer#lost lost}, or cut off. */
+    /** Closes every connection to the upstream. A request in flight is {@linkplain Observer#lost lost}, and a reply is cut off once no more of it arrives. */
     public void abandon(Upstream upstream) {
         loops.values().forEach(loop -> loop.abandon(upstream));
     }

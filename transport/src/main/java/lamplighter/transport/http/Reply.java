@@ -2,7 +2,6 @@ package lamplighter.transport.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderValues.CHUNKED;
 import static io.netty.handler.codec.http.HttpHeaderValues.CLOSE;
@@ -37,7 +36,6 @@ final class Reply {
     private @Nullable HttpResponse unwrittenHead;
     private boolean begun;
     private boolean endsByClosing;
-    private boolean eventStream;
     private @Nullable WebSocketFrames frames;
     private boolean goingAway;
 
@@ -109,13 +107,10 @@ final class Reply {
         }
     }
 
-    /** Ends a stream as its client expects: a WebSocket once its current frame has passed. False for other replies. */
+    /** Closes a WebSocket once its current frame has passed. False for other replies. */
     boolean goAway() {
         if (frames == null) {
-            if (eventStream) {
-                sendUnchecked(LastHttpContent.EMPTY_LAST_CONTENT);
-            }
-            return eventStream;
+            return false;
         }
         goingAway = true;
         if (frames.isBetweenFrames()) {
@@ -188,7 +183,6 @@ final class Reply {
         keepAlive &= !inbound.isDraining() && exchange.requestCanFinish();
         inbound.date(headers);
         if (ReplyDecoder.mayHaveBody(headRequest, head) && !headers.contains(CONTENT_LENGTH)) {
-            eventStream = headers.get(CONTENT_TYPE, "").startsWith("text/event-stream");
             if (oldClient) {
                 headers.remove(TRANSFER_ENCODING);
                 keepAlive = false;
