@@ -102,6 +102,21 @@ class ContainmentTest {
     }
 
     @Test
+    void requestsThatWaitedForADeadBoxDoNotUseUpItsHeirsShare() throws Exception {
+        Chain chain = chain(30, 900);
+        chain.onEdge = exchange -> {
+            String app = exchange.request().headers().get("Host");
+            exchange.takePlace("dead", app);
+            exchange.forward(chain.box, new Envelope(app, 0, 1, 1));
+        };
+        for (int app = 0; app < 20; app++) {
+            open(chain.client()).send("GET / HTTP/1.1\nHost: app" + app + "\n\n");
+            assertThat(onBox.poll(30, SECONDS)).isNotNull();
+        }
+        assertThat(ask(chain, chain.box, "neighbour").read().status()).isEqualTo(200);
+    }
+
+    @Test
     void oneAppsStreamsLeaveConnectionsToItsBoxForANeighbour() throws Exception {
         Chain chain = chain(100, 60);
         List<RawClient> greedy = new ArrayList<>();

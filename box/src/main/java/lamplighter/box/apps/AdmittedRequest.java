@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.link.Refusal;
@@ -29,6 +30,8 @@ public final class AdmittedRequest implements Observer {
     /** A WebSocket's close frame waits this long for the frame before it. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(300);
 
+    private static final Duration LAPSE_POLL = Duration.ofMillis(100);
+
     /** The query, and each part of a path that has a digit: what differs between requests of one kind. */
     private static final Pattern PARTICULARS = Pattern.compile("\\?.*|(?<=/)[^/?0-9]*+[0-9][^/?]*+");
 
@@ -42,6 +45,9 @@ public final class AdmittedRequest implements Observer {
 
         /** The head of a reply is leaving, or more of one that is no stream. */
         void answering();
+
+        /** The head of a reply, as the app wrote it. */
+        void replied(HttpResponse head);
 
         void ended(AdmittedRequest request);
     }
@@ -62,6 +68,7 @@ public final class AdmittedRequest implements Observer {
     private @Nullable Route route;
     private @Nullable Recipient recipient;
     private boolean withApp;
+    private boolean gathering;
     private LocalTick since = LocalTick.LONG_AGO;
     private @Nullable LocalTick closeBy;
     private int dials;
@@ -123,9 +130,34 @@ public final class AdmittedRequest implements Observer {
         return since;
     }
 
+    /** Reads all of its body for the app. Meanwhile a move waits for it, as for any upload. */
+    void gather(Runnable then) {
+        gathering = true;
+        exchange.gather(() -> onceAllowed(then));
+    }
+
+    /** Its edge no longer has the body, so it waits out a lapse here, for as long as that edge waits for a reply. */
+    private void onceAllowed(Runnable then) {
+        if (isAllowed()) {
+            gathering = false;
+            withApp = false;
+            then.run();
+        } else {
+            var _ = exchange.eventLoop()
+                    .schedule(
+                            () -> {
+                                if (!hasEnded()) {
+                                    onceAllowed(then);
+                                }
+                            },
+                            LAPSE_POLL.toMillis(),
+                            TimeUnit.MILLISECONDS);
+        }
+    }
+
     /** False while it waits for a connection. An app inside the agent needs none. */
     boolean hasReachedApp() {
-        return dials == 0 ? withApp : exchange.hasReachedApp();
+        return dials == 0 ? withApp && !gathering : exchange.hasReachedApp();
     }
 
     boolean hasReply() {
@@ -200,6 +232,13 @@ public final class AdmittedRequest implements Observer {
 
     void failForLapse() {
         fail(GATEWAY_TIMEOUT, "the box's lease lapsed");
+    }
+
+    @Override
+    public void replied(HttpResponse head) {
+        if (recipient != null) {
+            recipient.replied(head);
+        }
     }
 
     @Override

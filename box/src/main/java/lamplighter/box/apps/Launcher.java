@@ -29,6 +29,11 @@ public interface Launcher {
         return null;
     }
 
+    /** Whether every run is known to read a request's body that comes in chunks. */
+    default boolean readsChunks() {
+        return false;
+    }
+
     void stop(int run);
 
     void kill(int run);

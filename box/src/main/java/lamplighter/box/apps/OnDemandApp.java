@@ -1,10 +1,15 @@
 package lamplighter.box.apps;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SERVER;
+import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -84,6 +89,9 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     private boolean hasListened;
     private boolean lapsed;
 
+    /** Many servers, and frameworks behind others, take a body with no length for an empty one. */
+    private boolean readsChunks;
+
     /** Why the box ended the run, if that was the app's fault. */
     private @Nullable String failure;
 
@@ -104,8 +112,15 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         if (state == State.AWAKE && upstream != null && hangs != null) {
             forwarded.add(request);
             request.handToApp(traffic.now());
-            hangs.asked(request);
-            request.forward(upstream, key);
+            if (request.exchange().lacksLength() && !readsChunks) {
+                request.gather(() -> {
+                    forwarded.remove(request);
+                    serve(request);
+                });
+            } else {
+                hangs.asked(request);
+                request.forward(upstream, key);
+            }
         } else if (!tenure.isOpen()) {
             request.turnAway(Refusal.MOVING);
         } else if (lapsed) {
@@ -146,6 +161,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         run = launched.getAsInt();
         startedAt = traffic.now();
         hasListened = false;
+        readsChunks = host.launcher().readsChunks();
         health.launched();
         awaitListening();
         setAwake(true);
@@ -215,6 +231,15 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             awaitListening().poll(upstream.address());
         }
         serve(request);
+    }
+
+    /** Node's own server is the one that is known by its replies, and that hands every app its chunks. */
+    @Override
+    public void replied(HttpResponse head) {
+        HttpHeaders headers = head.headers();
+        readsChunks |= headers.contains(CONNECTION, KEEP_ALIVE, true)
+                && headers.get(KEEP_ALIVE, "").startsWith("timeout=")
+                && !headers.contains(SERVER);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -120,6 +121,10 @@ final class AppFixture implements Launcher, AutoCloseable {
                 exchange.getResponseBody().write("data: first\n\n".getBytes(UTF_8));
                 exchange.getResponseBody().flush();
             }
+            if (path.startsWith("/like-node")) {
+                exchange.getResponseHeaders().set("Connection", "keep-alive");
+                exchange.getResponseHeaders().set("Keep-Alive", "timeout=5");
+            }
             if (hung || path.startsWith("/poll") || path.startsWith("/events")) {
                 open.add(exchange);
             } else {
@@ -147,9 +152,13 @@ final class AppFixture implements Launcher, AutoCloseable {
     }
 
     CompletableFuture<HttpResponse<String>> send(String method, String app, String path) {
+        return send(method, app, path, BodyPublishers.noBody());
+    }
+
+    CompletableFuture<HttpResponse<String>> send(String method, String app, String path, BodyPublisher body) {
         var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
                 .header("Lamplighter-Route", "1 5 1 " + app)
-                .method(method, BodyPublishers.noBody());
+                .method(method, body);
         return edge.sendAsync(request.build(), BodyHandlers.ofString());
     }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *   <tr><td>a box<td>3/8<td>1/2<td>3/4, which leaves connections for the boxes that work
  *   <tr><td>the bucket, as every request then is<td>16/17<td>all<td>all
  * </table>
+ *
+ * <p>A request that waits for a planned move takes none of these places, since a move is to fail none that its app could have
+ * had under way. Its share of the edge's connections bounds it, as it does those.
  */
 public final class HeldRequests {
     /**
@@ -24,8 +27,13 @@ public final class HeldRequests {
      *
      * @param app null if the edge does not know it yet
      * @param box the incarnation that it waits for, or the empty string for a slot that has had none; null if the whole fleet is waiting
+     * @param moving whether it waits for a planned move
      */
-    public record Account(@Nullable String app, @Nullable String box) {}
+    public record Account(@Nullable String app, @Nullable String box, boolean moving) {
+        public Account(@Nullable String app, @Nullable String box) {
+            this(app, box, false);
+        }
+    }
 
     private static final int BOX_TIMES_FREE = 2;
     private static final int APP_TIMES_FREE_IN_OUTAGE = 16;
@@ -35,6 +43,7 @@ public final class HeldRequests {
     private final Map<String, Integer> byApp = new HashMap<>();
     private final Map<String, Integer> byBox = new HashMap<>();
     private int count;
+    private int moving;
 
     public HeldRequests(int limit, Duration timeout) {
         this.limit = limit;
@@ -42,7 +51,7 @@ public final class HeldRequests {
     }
 
     public synchronized int count() {
-        return count;
+        return count + moving;
     }
 
     Duration timeout() {
@@ -55,10 +64,11 @@ public final class HeldRequests {
         boolean fits = account.box() == null
                 ? ofApp < APP_TIMES_FREE_IN_OUTAGE * free
                 : ofApp < free && byBox.getOrDefault(account.box(), 0) < BOX_TIMES_FREE * free;
-        if (fits) {
-            add(account, 1);
+        if (!fits && !account.moving()) {
+            return false;
         }
-        return fits;
+        add(account, 1);
+        return true;
     }
 
     synchronized void release(Account account) {
@@ -66,6 +76,10 @@ public final class HeldRequests {
     }
 
     private void add(Account account, int change) {
+        if (account.moving()) {
+            moving += change;
+            return;
+        }
         count += change;
         add(byApp, account.app(), change);
         add(byBox, account.box(), change);

@@ -138,15 +138,20 @@ public final class Router implements Routing {
     @Override
     public HeldRequests.Account account(String hostname, Refusal reason) {
         Row row = catalog.lookup(hostname);
-        if (row == null
-                || reason == Refusal.STARTING
-                || reason == Refusal.BUCKET_AWAY
-                || (reason == Refusal.LEASE_LAPSED && isBucketAway())) {
-            return new HeldRequests.Account(row == null ? null : row.app(), null);
+        if (row == null) {
+            return new HeldRequests.Account(null, null);
         }
         Routes.Route route = routes.get(row.slot());
+        boolean forBucket = reason == Refusal.BUCKET_AWAY || (reason == Refusal.LEASE_LAPSED && isBucketAway());
+        // In an outage a box that is dead as well must still keep to its share, since the others may be serving.
+        boolean boxAnswers = route == null || !route.session().silence.isSuspected();
+        if (reason == Refusal.STARTING || (forBucket && boxAnswers)) {
+            return new HeldRequests.Account(row.app(), null);
+        }
         return new HeldRequests.Account(
-                row.app(), route == null ? "" : route.session().member.incarnation());
+                row.app(),
+                route == null ? "" : route.session().member.incarnation(),
+                reason == Refusal.MOVING || reason == Refusal.NOT_OWNER);
     }
 
     @Override

@@ -33,6 +33,14 @@ class HeldRequestsTest {
     }
 
     @Test
+    void aPlannedMoveNeedsNoPlaceAndTakesNone() {
+        assertThat(flood(_ -> new Account("moved", "draining", true))).isEqualTo(5000);
+
+        assertThat(flood(_ -> new Account("hot", "dead"))).isEqualTo(600);
+        assertThat(held.count()).isEqualTo(5600);
+    }
+
+    @Test
     void releasedPlacesAreFreeAgain() {
         var account = new Account("hot", "dead");
         long taken = flood(_ -> account);

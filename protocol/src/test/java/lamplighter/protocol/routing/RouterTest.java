@@ -104,6 +104,28 @@ class RouterTest {
     }
 
     @Test
+    void inAnOutageOnlyASilentBoxsRequestsAreKeptToItsShare() {
+        var cluster = new TestCluster(1, 16);
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a");
+        List<LinkListener<ToEdge>> boxes = new ArrayList<>();
+        var edge = edgeOf(cluster, boxes);
+        edge.start();
+        cluster.world.runUntil(() -> edge.isReady() && !boxes.isEmpty());
+        var held = new ToEdge.Held(cluster.rows().getFirst().slot(), 1, 0, false);
+        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, 0L));
+        Router router = edge.router();
+        assertThat(router.account("shop.example", Refusal.BUCKET_AWAY).box()).isNull();
+        assertThat(router.account("shop.example", Refusal.MOVING).moving()).isTrue();
+
+        var route = (Decision.Forward) router.route("shop.example");
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(router.account("shop.example", Refusal.BUCKET_AWAY))
+                .isEqualTo(new HeldRequests.Account(route.app(), route.owner().incarnation()));
+    }
+
+    @Test
     void aPreloadedEdgeStaysUnknownUntilItStarts() {
         var cluster = new TestCluster(1, 16);
         cluster.add("shop.example", null);

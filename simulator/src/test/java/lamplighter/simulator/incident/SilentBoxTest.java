@@ -38,6 +38,27 @@ class SilentBoxTest extends Incident {
                 .containsOnly(new Answer.Refused(Refusal.NO_OWNER));
     }
 
+    @Test
+    void aRequestWaitsWhileTheSilentOwnerMayHaveItsLeaseAndIsRefusedFromTheSealOn() {
+        open(4, 1);
+        visit(1);
+        owner().powerOff();
+        var _ = send(false);
+        runFor(1);
+
+        CompletableFuture<Answer> early = send(false);
+        long began = fleet.world().now();
+        while (count(Event.BOX_ABANDONED) == 0 && secondsSince(began) < 45) {
+            runFor(0.001);
+        }
+        assertThat(early).isNotDone();
+        CompletableFuture<Answer> late = send(false);
+        runFor(0.01);
+
+        assertThat(late).isCompletedWithValue(new Answer.Refused(Refusal.NO_OWNER));
+        assertThat(await(early)).isInstanceOf(Answer.Served.class);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void withBothSettingsNoReadFails(boolean agentAlone) {

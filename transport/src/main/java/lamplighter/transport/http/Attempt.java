@@ -182,7 +182,7 @@ final class Attempt {
             fail("the reply was malformed");
             return;
         }
-        exchange.replied();
+        exchange.replied(head);
         reusable = upstream.isBox() && HttpUtil.isKeepAlive(head);
         // An app's request is committed once it is sent, so only a box is ever believed here.
         String reason = upload.isCommitted() ? null : Answers.refusalIn(head);

@@ -48,6 +48,7 @@ public final class Exchange {
     private boolean awaitsTurn;
     private Observer observer = Observer.NONE;
     private @Nullable Attempt attempt;
+    private @Nullable Runnable whenGathered;
     private boolean open = true;
     private final long receivedAt = System.nanoTime();
     private long progressedAt = receivedAt;
@@ -109,11 +110,12 @@ public final class Exchange {
 
     /**
      * On an edge: charges the client's connection to a box and an app until the exchange ends. False if either has its
-     * {@linkplain Shares share}. A request that has a place keeps it.
+     * {@linkplain Shares share}. A request that has a place keeps it, and its account: those that waited for a dead box
+     * must not use up its heir's share.
      */
     public boolean takePlace(String box, String forApp) {
         if (open) {
-            place = place == null ? loop.places().take(box, forApp) : place.movedTo(box, forApp);
+            place = place == null ? loop.places().take(box, forApp) : place;
             if (place == null) {
                 reply.closeAfterwards(); // Or it would go on occupying the connection.
             }
@@ -143,6 +145,32 @@ public final class Exchange {
         progressed();
         attempt = new Attempt(this, upload, expectation, reply, loop, upstream, progressedAt);
         attempt.start();
+    }
+
+    /** Whether the body comes in chunks and has not ended, so that it would be forwarded with no length. */
+    public boolean lacksLength() {
+        return upload.lacksLength();
+    }
+
+    /**
+     * On a box, for a request that {@link #lacksLength}: reads all of its body, which then has a length, and calls back. If
+     * there is no room for it, the request is refused instead. Its edge cannot route it again afterwards.
+     */
+    public void gather(Runnable then) {
+        if (open) {
+            whenGathered = then;
+            upload.gatherIn(new Spool(loop, app, this::gathered, this::reject));
+            askForBody();
+        }
+    }
+
+    private void gathered() {
+        updateFlow();
+        Runnable then = whenGathered;
+        if (open && then != null && upload.isGathered()) {
+            whenGathered = null;
+            then.run();
+        }
     }
 
     /** Answers in an app's stead, so subject to {@link Observer#replyMayLeave}. The request's body is discarded. */
@@ -222,6 +250,9 @@ public final class Exchange {
         upload.add(piece.content(), last);
         if (!last) {
             moved(bytes);
+        }
+        if (whenGathered != null) {
+            gathered();
         }
         if (attempt != null && !upload.mayEndSoon()) {
             attempt.borrow();
@@ -385,8 +416,8 @@ public final class Exchange {
         return app;
     }
 
-    void replied() {
-        observer.replied();
+    void replied(HttpResponse head) {
+        observer.replied(head);
     }
 
     boolean isUpgrade() {
@@ -420,7 +451,7 @@ public final class Exchange {
             if (attempt != null) {
                 attempt.cancel();
             }
-            upload.commit();
+            upload.close();
             reply.dropHeld();
             if (place != null) {
                 place.release();

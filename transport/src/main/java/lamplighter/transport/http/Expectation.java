@@ -54,5 +54,6 @@ final class Expectation {
 
     void answered() {
         open = false;
+        headers.remove(EXPECT);
     }
 }

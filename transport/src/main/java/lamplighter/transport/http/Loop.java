@@ -30,6 +30,7 @@ final class Loop {
 
     private final EventLoop eventLoop;
     private final Shares places;
+    private final Shares spooledMebibytes = new Shares(1, () -> Spool.ROOM_MEBIBYTES);
     /** A task with no delay runs once the loop has next looked at its sockets, which a plain task need not wait for. */
     private final BandwidthScheduler bandwidth = new BandwidthScheduler(task -> after(0, task));
 
@@ -178,6 +179,10 @@ final class Loop {
     /** The incoming connections that requests occupy. */
     Shares places() {
         return places;
+    }
+
+    Shares spooledMebibytes() {
+        return spooledMebibytes;
     }
 
     IdleClients idleClients() {

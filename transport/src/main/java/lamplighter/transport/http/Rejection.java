@@ -26,6 +26,8 @@ enum Rejection {
     VERSION(505, Answers.BAD_REQUEST, "Only HTTP/1.0 and HTTP/1.1 are served."),
     SLOW_HEAD(408, "too-slow", "The request's headers took too long to arrive."),
     LARGE_BODY(413, "too-large", "The request's body is too large."),
+    LARGE_CHUNKED_BODY(413, "too-large", "The request's body is too large to be sent without Content-Length."),
+    NO_ROOM_FOR_BODY(503, Answers.OVERLOADED, "The box has no room for a body without Content-Length."),
     LONG_LINE(414, "too-large", "The request line is too long."),
     LARGE_HEAD(431, "too-large", "The request's headers are too large or too many.");
 

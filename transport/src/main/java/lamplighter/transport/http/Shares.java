@@ -35,12 +35,6 @@ public final class Shares {
             count(-1);
         }
 
-        /** Charges the unit to another party, whatever that one holds. */
-        Place movedTo(String otherBox, String otherApp) {
-            release();
-            return new Place(otherBox, otherApp);
-        }
-
         private void count(int change) {
             used += change;
             byApp.merge(app, change, Shares::sumOrNone);

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A request's body on its way upstream. Until the request is committed to one upstream, a copy of what was sent is
- * kept, so that a refused request can go elsewhere whole. Reading stops once the copy is over {@link #KEPT_BYTES}.
+ * kept, so that a refused request can go elsewhere whole. Reading stops once the copy is over {@link #KEPT_BYTES},
+ * unless it has a {@link Spool} to go to.
  *
  * <p>No byte goes upstream outside the framing that the head states: it is put in a chunk, or counted against the length.
  */
@@ -29,6 +31,7 @@ final class Upload {
     private final int keptBytes;
     private boolean small;
     private @Nullable ByteBuf kept;
+    private @Nullable Spool spool;
     private @Nullable Outbound sink;
     private boolean committed;
     private boolean ended;
@@ -74,6 +77,25 @@ final class Upload {
             head.headers().remove(TRANSFER_ENCODING).set(CONTENT_LENGTH, receivedBytes);
             small = true;
         }
+        if (spool != null && kept != null && kept.readableBytes() > KEPT_BYTES) {
+            ByteBuf full = kept;
+            kept = null;
+            spool.append(full);
+        }
+    }
+
+    /** From here on the whole body is read before any is sent. */
+    void gatherIn(Spool newSpool) {
+        spool = newSpool;
+    }
+
+    boolean isGathered() {
+        return ended && spool != null && spool.isWritten();
+    }
+
+    /** Whether it would go upstream in chunks, if it went now. */
+    boolean lacksLength() {
+        return chunked && !ended;
     }
 
     /** Sends the head, and the body from its first byte. A whole request in one piece is the cheaper write. */
@@ -81,6 +103,12 @@ final class Upload {
         sink = outbound;
         if (ended) {
             ByteBuf body = kept == null ? Unpooled.EMPTY_BUFFER : kept.copy();
+            if (spool != null) {
+                outbound.write(head);
+                spool.sendTo(outbound);
+                outbound.write(new DefaultLastHttpContent(body));
+                return;
+            }
             outbound.write(new DefaultFullHttpRequest(
                     head.protocolVersion(),
                     head.method(),
@@ -107,6 +135,14 @@ final class Upload {
         if (kept != null) {
             kept.release();
             kept = null;
+        }
+    }
+
+    /** Once, when the exchange ends. */
+    void close() {
+        commit();
+        if (spool != null) {
+            spool.close();
         }
     }
 
@@ -137,6 +173,9 @@ final class Upload {
     }
 
     boolean hasRoom() {
-        return committed ? sink == null || sink.isWritable() : receivedBytes <= keptBytes;
+        if (committed) {
+            return sink == null || sink.isWritable();
+        }
+        return spool != null ? spool.hasRoom() : receivedBytes <= keptBytes;
     }
 }

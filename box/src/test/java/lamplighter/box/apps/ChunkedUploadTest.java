@@ -1,0 +1,101 @@
+package lamplighter.box.apps;
+
+import static java.time.Duration.ofMillis;
+import static lamplighter.box.Eventually.eventually;
+import static lamplighter.box.apps.AppFixture.assertStillWaiting;
+import static lamplighter.box.apps.AppFixture.finish;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.SubmissionPublisher;
+import lamplighter.box.process.Ending;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An app gets a body in chunks only if it is known to read them. */
+@Timeout(60)
+class ChunkedUploadTest {
+    @AutoClose
+    private final AppFixture fixture = new AppFixture().open();
+
+    private final SubmissionPublisher<ByteBuffer> body = new SubmissionPublisher<>();
+
+    ChunkedUploadTest() throws IOException {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 32_769, 100_000, 20_000_000})
+    void anyOtherGetsAllOfItWithItsLength(int size) throws Exception {
+        byte[] bytes = new byte[size];
+        new Random(size).nextBytes(bytes);
+        fixture.get("shop").get();
+
+        var reply = fixture.send(
+                "POST", "shop", "/poll", BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(bytes)));
+
+        var seen = fixture.nextOpen();
+        assertThat(seen.getRequestHeaders().getFirst("Content-Length")).isEqualTo(Integer.toString(size));
+        assertThat(seen.getRequestHeaders()).doesNotContainKey("Transfer-Encoding");
+        assertThat(Arrays.mismatch(seen.getRequestBody().readAllBytes(), bytes)).isEqualTo(-1);
+        finish(seen, "saved");
+        assertThat(reply.get().body()).isEqualTo("saved");
+    }
+
+    @Test
+    void onceItHasAnsweredAsNodeDoesItsUploadsStream() throws Exception {
+        fixture.send("GET", "shop", "/like-node").get();
+
+        var _ = beginUpload();
+
+        assertThat(fixture.nextOpen().getRequestBody().readNBytes(100_000)).hasSize(100_000);
+    }
+
+    @Test
+    void anUploadThatOutlastsTheRunGoesToTheNext() throws Exception {
+        fixture.get("shop").get();
+        var reply = beginUpload();
+        assertStillWaiting(reply, ofMillis(500));
+
+        fixture.nextRun().end(Ending.exited(0));
+        body.close();
+
+        var seen = fixture.nextOpen();
+        assertThat(seen.getRequestBody().readAllBytes()).hasSize(100_000);
+        finish(seen, "saved");
+        assertThat(reply.get().body()).isEqualTo("saved");
+    }
+
+    @Test
+    void aRestartWaitsForIt() throws Exception {
+        fixture.get("shop").get();
+        var reply = beginUpload();
+        eventually("the box has the request", () -> fixture.apps.load().stream().anyMatch(app -> app.open() == 1));
+        var restarted = new CompletableFuture<Void>();
+
+        fixture.apps.restart(fixture.tenure, "shop", () -> restarted.complete(null));
+        assertStillWaiting(restarted, ofMillis(1000));
+        body.close();
+
+        var seen = fixture.nextOpen();
+        assertThat(seen.getRequestBody().readAllBytes()).hasSize(100_000);
+        finish(seen, "saved");
+        assertThat(reply.get().body()).isEqualTo("saved");
+        restarted.get();
+    }
+
+    private CompletableFuture<HttpResponse<String>> beginUpload() throws Exception {
+        var reply = fixture.send("POST", "shop", "/poll", BodyPublishers.fromPublisher(body));
+        eventually("the client asks for the body", body::hasSubscribers);
+        body.submit(ByteBuffer.allocate(100_000));
+        return reply;
+    }
+}
