@@ -82,6 +82,11 @@ final class InProcessLauncher implements Launcher {
     }
 
     @Override
+    public boolean readsChunks() {
+        return true;
+    }
+
+    @Override
     public String keyFor(int run) {
         return key;
     }

@@ -82,7 +82,7 @@ class ChunkedUploadTest {
         var restarted = new CompletableFuture<Void>();
 
         fixture.apps.restart(fixture.tenure, "shop", () -> restarted.complete(null));
-        assertStillWaiting(restarted, ofMillis(1000));
+        assertStillWaiting(restarted, ofMillis(1500));
         body.close();
 
         var seen = fixture.nextOpen();
