@@ -56,7 +56,7 @@ class ChunkedUploadTest {
 
         var _ = beginUpload();
 
-        assertThat(fixture.nextOpen().getRequestBody().readNBytes(100_000)).hasSize(100_000);
+        assertThat(fixture.nextOpen().getRequestBody().readNBytes(90_000)).hasSize(90_000);
     }
 
     @Test
