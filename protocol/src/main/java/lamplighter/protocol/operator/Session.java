@@ -41,6 +41,7 @@ public final class Session {
     private final SpareCopy<CatalogHead> headCopy;
     private final SpareCopy<RosterChoices> choicesCopy;
     private final List<CompletableFuture<?>> running = new ArrayList<>();
+    private final BindingWrites bindingWrites = new BindingWrites(this);
     private @Nullable Roster firstRoster;
 
     public Session(Context outer) {
@@ -103,6 +104,10 @@ public final class Session {
 
     public CatalogReader catalogs() {
         return catalogs;
+    }
+
+    public BindingWrites bindingWrites() {
+        return bindingWrites;
     }
 
     public RosterFollower rosters() {

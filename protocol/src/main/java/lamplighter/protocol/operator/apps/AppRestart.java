@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
-import lamplighter.protocol.calls.ConditionalWrite;
-import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Orders;
@@ -54,9 +52,9 @@ public final class AppRestart {
             }
             Binding asked =
                     placed.binding().restarting(app.name(), session.context().uniqueId());
-            return Futures.write(
-                            session.context(), asked.replacing(placed.stored().tag()))
-                    .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed
+            return session.bindingWrites()
+                    .tryWrite(placed.stored(), asked, limit)
+                    .thenCompose(landed -> landed
                             ? new Orders(session, Progress.NONE)
                                     .touch(List.of(app.slot()))
                                     .thenCompose(_ -> await(limit))

@@ -9,7 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Hostname;
@@ -17,6 +20,7 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.catalog.SplitApp;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * to, so edges hold its requests, and anybody can finish the move as {@link Arrivals} does.
  */
 final class Addition {
+    /** Fewer slots than this are opened and raised well within a hold. */
+    private static final int SLOTS_WORTH_PREPARING = 256;
+
     private final Context context;
     private final CatalogWriter writer;
     private final List<Assignment> assignments;
@@ -37,11 +44,18 @@ final class Addition {
     /** The assignments that were true at the first read. Whatever has become of them since is left alone. */
     private final BitSet alreadyTrue = new BitSet();
 
+    private boolean prepared;
+
     /**
      * @param leaving removals that must end first; if there are any, nothing was decided
+     * @param unprepared unless null, nothing was decided either
      * @param moving the hostnames that are not live yet
      */
-    private record Decision(List<String> leaving, List<Assignment> moving, HostChanges.Added result) {}
+    private record Decision(
+            List<String> leaving,
+            @Nullable Destinations unprepared,
+            List<Assignment> moving,
+            HostChanges.Added result) {}
 
     Addition(
             Context context,
@@ -64,6 +78,12 @@ final class Addition {
             if (!decision.leaving().isEmpty()) {
                 return Removal.finish(context, writer, decision.leaving()).thenCompose(_ -> run());
             }
+            Destinations unprepared = decision.unprepared();
+            if (unprepared != null) {
+                prepared = true;
+                return Session.once(context, session -> unprepared.prepare(session, progress))
+                        .thenCompose(_ -> run());
+            }
             return decision.moving().isEmpty()
                     ? completedFuture(decision.result())
                     : new Arrivals(context, writer, decision.moving(), progress)
@@ -75,6 +95,7 @@ final class Addition {
 
     /** What {@link #run} would do, or the refusal that it would meet. Needs a writer that only rehearses. */
     CompletableFuture<HostChanges.Added> preview() {
+        prepared = true;
         return writer.edit(names, progress, this::decide).thenApply(Decision::result);
     }
 
@@ -109,7 +130,8 @@ final class Addition {
             atOnce.set(i, !beneath.containsKey(hostname) && needsNoFence(draft, due.get(i)));
             floors[i] = draft.floorOver(hostname);
         }
-        for (int i = 0; i < floors.length && leaving.isEmpty(); i++) {
+        Destinations unprepared = prepared ? null : destinations(draft, due);
+        for (int i = 0; i < floors.length && leaving.isEmpty() && unprepared == null; i++) {
             Assignment assignment = due.get(i);
             if (atOnce.get(i)) {
                 draft.add(assignment.hostname(), assignment.appOrDefault(), floors[i]);
@@ -119,7 +141,27 @@ final class Addition {
             }
         }
         return new Decision(
-                leaving, moving, new HostChanges.Added(due.size() - taken, taken, assignments.size() - due.size()));
+                leaving,
+                unprepared,
+                moving,
+                new HostChanges.Added(due.size() - taken, taken, assignments.size() - due.size()));
+    }
+
+    /** Null unless the change takes hostnames that are being served, and touches many slots. */
+    private static @Nullable Destinations destinations(CatalogDraft draft, List<Assignment> due) {
+        var from = new TreeSet<Integer>();
+        for (Assignment assignment : due) {
+            Row exact = draft.live(assignment.hostname());
+            Row serving = exact != null ? exact : draft.wildcardOver(assignment.hostname());
+            if (serving != null && serving.isLive() && !serving.app().equals(assignment.appOrDefault())) {
+                from.add(serving.slot());
+            }
+        }
+        SortedSet<Integer> to = draft.slotsFor(
+                from.isEmpty()
+                        ? Set.of()
+                        : due.stream().map(Assignment::appOrDefault).collect(Collectors.toSet()));
+        return to.size() < SLOTS_WORTH_PREPARING ? null : new Destinations(from, to);
     }
 
     private void fixTargets(CatalogDraft draft) {

@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class Arrivals {
     private final Fences fences;
     private final Set<String> names = new HashSet<>();
 
+    /** See {@link Fences#fence(java.util.Collection, Map)}. */
+    private record Round(Set<Row> unfenced, Map<Integer, Set<Integer>> sources) {}
+
     Arrivals(Context context, CatalogWriter writer, List<Assignment> moves, Progress progress) {
         this.writer = writer;
         this.progress = progress;
@@ -39,13 +43,14 @@ final class Arrivals {
         return hostnames.isEmpty()
                 ? Futures.done()
                 : writer.edit(names, progress, this::round)
-                        .thenCompose(unfenced -> unfenced.isEmpty()
+                        .thenCompose(round -> round.unfenced().isEmpty()
                                 ? Futures.done()
-                                : fences.fence(unfenced).thenCompose(_ -> finish()));
+                                : fences.fence(round.unfenced(), round.sources())
+                                        .thenCompose(_ -> finish()));
     }
 
-    /** Returns the tombstones that must be fenced first, and changes nothing unless there are none. */
-    private Set<Row> round(CatalogDraft draft) {
+    /** Changes nothing unless all is fenced. */
+    private Round round(CatalogDraft draft) {
         var moving = new ArrayList<Row>();
         for (String hostname : hostnames) {
             Row row = draft.moving(hostname);
@@ -56,12 +61,19 @@ final class Arrivals {
         draft.need(moving.stream().map(Row::holder).toList());
         Map<String, List<Row>> beneath = draft.removedByWildcard();
         var unfenced = new HashSet<Row>();
+        var sources = new HashMap<Integer, Set<Integer>>();
         long[] floors = new long[moving.size()];
         for (int i = 0; i < floors.length; i++) {
             Row row = moving.get(i);
             List<Row> past = past(draft, row);
             past.addAll(beneath.getOrDefault(row.hostname(), List.of()));
-            unfenced.addAll(fences.lacking(past));
+            Row ready = Row.ofApp(draft.rowsOf(row.hostname()), row.holder());
+            for (Row tombstone : fences.lacking(past)) {
+                unfenced.add(tombstone);
+                if (ready != null && ready.slot() != tombstone.slot()) {
+                    sources.computeIfAbsent(ready.slot(), _ -> new HashSet<>()).add(tombstone.slot());
+                }
+            }
             if (unfenced.isEmpty()) {
                 floors[i] = Math.max(fences.floor(past), draft.floorOver(row.hostname()));
             }
@@ -69,7 +81,7 @@ final class Arrivals {
         for (int i = 0; i < floors.length && unfenced.isEmpty(); i++) {
             draft.add(moving.get(i).hostname(), moving.get(i).holder(), floors[i]);
         }
-        return unfenced;
+        return new Round(unfenced, sources);
     }
 
     /** A tombstone for each place where a request for the hostname may have been served. */

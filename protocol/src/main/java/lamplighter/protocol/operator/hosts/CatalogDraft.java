@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.catalog.Catalog;
@@ -390,6 +392,17 @@ final class CatalogDraft {
     private @Nullable App app(String name) {
         need(name);
         return apps.get(name);
+    }
+
+    /** The slots of these apps, if the new ones among them were the next to be made. */
+    SortedSet<Integer> slotsFor(Set<String> appNames) {
+        var slots = new TreeSet<Integer>();
+        long next = appCount;
+        for (String name : appNames) {
+            App app = app(name);
+            slots.add(app != null ? app.leading.slot() : (int) (next++ % slotLimit));
+        }
+        return slots;
     }
 
     /** A new app takes the next slot in turn. */

@@ -6,7 +6,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
@@ -14,6 +17,7 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.Slots;
 
 /** The tombstones that one change has fenced, each with the last generation that may have served its hostname. */
 final class Fences {
@@ -45,6 +49,15 @@ final class Fences {
     }
 
     CompletableFuture<Void> fence(Collection<Row> tombstones) {
+        return fence(tombstones, Map.of());
+    }
+
+    /**
+     * Meanwhile raises the slots that the hostnames go to. One handover after the other could outlast an edge's hold.
+     *
+     * @param sources for each of those slots, the tombstones' slots that it must pass
+     */
+    CompletableFuture<Void> fence(Collection<Row> tombstones, Map<Integer, Set<Integer>> sources) {
         var versions = new TreeMap<Integer, Long>();
         tombstones.forEach(row -> versions.merge(row.slot(), row.version(), Math::max));
         return versions.isEmpty()
@@ -52,8 +65,37 @@ final class Fences {
                 : Session.once(
                                 context,
                                 session -> session.roster()
-                                        .thenCompose(_ -> new Orders(session, progress).fence(versions)))
+                                        .thenCompose(_ -> foresee(session, versions, sources))
+                                        .thenCompose(floors -> new Orders(session, progress)
+                                                .fence(versions)
+                                                .thenCombine(
+                                                        new Orders(session, Progress.NONE).raise(floors),
+                                                        (last, _) -> last)))
                         .thenAccept(last ->
                                 tombstones.forEach(row -> fenced.put(row, requireNonNull(last.get(row.slot())))));
+    }
+
+    /** The floor that each slot will need, unless one of its sources changes hands before it is fenced. */
+    private static CompletableFuture<SortedMap<Integer, Long>> foresee(
+            Session session, Map<Integer, Long> versions, Map<Integer, Set<Integer>> sources) {
+        var needed = new TreeSet<Integer>();
+        sources.values().forEach(needed::addAll);
+        var last = new HashMap<Integer, Long>();
+        var slots = new Slots(session, Progress.NONE);
+        return session.each(
+                        needed,
+                        "",
+                        Progress.NONE,
+                        slot -> slots.read(slot).thenAccept(stored -> {
+                            boolean isFenced = stored.binding().catalog() >= requireNonNull(versions.get(slot));
+                            last.put(slot, stored.binding().generation() - (isFenced ? 1 : 0));
+                        }))
+                .thenApply(_ -> {
+                    var floors = new TreeMap<Integer, Long>();
+                    sources.forEach((slot, from) ->
+                            from.forEach(source -> floors.merge(slot, requireNonNull(last.get(source)), Math::max)));
+                    floors.values().removeIf(floor -> floor <= 0);
+                    return floors;
+                });
     }
 }
