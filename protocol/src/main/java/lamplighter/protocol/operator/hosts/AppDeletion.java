@@ -1,7 +1,9 @@
 package lamplighter.protocol.operator.hosts;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +37,9 @@ final class AppDeletion {
 
     /** The app's rows at the first read, but for those of earlier deletions. */
     private List<Row> found = List.of();
+
+    /** For each slot, the generation that had the order to purge. A recovery knows by it whether a binding is older. */
+    private final Map<Integer, Long> purgedAbove = new HashMap<>();
 
     private boolean known;
 
@@ -100,7 +105,7 @@ final class AppDeletion {
     private Rest markIfPurged(CatalogDraft draft, List<Row> purged) {
         List<Row> rows = undeleted(draft.rowsOfApp(app));
         if (Set.copyOf(rows).equals(Set.copyOf(purged))) {
-            rows.forEach(row -> draft.mark(row, Row.Status.DELETED));
+            rows.forEach(row -> draft.markDeleted(row, requireNonNull(purgedAbove.get(row.slot()))));
             return new Rest(List.of(), FirstRead.Age.KNOWN, List.of());
         }
         draft.need(CatalogDraft.withWildcards(rows.stream().map(Row::hostname).toList()));
@@ -172,6 +177,7 @@ final class AppDeletion {
                             if (!Set.copyOf(undeleted(catalog.ofApp(app))).equals(Set.copyOf(rows))) {
                                 return completedFuture(false);
                             }
+                            purgedAbove.put(slot, stored.binding().generation());
                             return orders.tryPlace(stored, order)
                                     .thenCompose(landed -> landed
                                             ? orders.touch(List.of(slot))

@@ -369,8 +369,14 @@ final class CatalogDraft {
         return created;
     }
 
-    void mark(Row row, Row.Status status) {
-        put(row.with(status, version));
+    void markRemoved(Row live) {
+        put(live.with(Row.Status.REMOVED, version));
+    }
+
+    /** @param generation the last that may have had the app's state */
+    void markDeleted(Row row, long generation) {
+        put(new Row(
+                row.hostname(), row.app(), row.slot(), Math.max(row.floor(), generation), Row.Status.DELETED, version));
     }
 
     int slotLimit() {

@@ -89,12 +89,14 @@ final class FirstRead {
             boolean revived = row.isLive() ? !wasHolder : row.isArriving() && !first.isArriving();
             return revived ? Age.LATER : Age.KNOWN;
         }
-        // A floor rises within one grant when a move ends, and when a removed name falls to a wildcard.
-        if (held == null || !wasHolder || !(held.isMoving() || Hostname.isWildcard(row.hostname()))) {
+        // A floor rises within one grant when a move ends, a removed name falls to a wildcard, or the app is deleted.
+        boolean deleted = first != null && first.status() != Row.Status.DELETED && row.status() == Row.Status.DELETED;
+        boolean raised = held != null && wasHolder && (held.isMoving() || Hostname.isWildcard(row.hostname()));
+        if (!deleted && !raised) {
             return Age.LATER;
         }
         // Another grant takes two commits: one to end the first, and one after its slot is fenced.
-        return row.version() == version + 1 || draft.ends(row, held) ? Age.KNOWN : Age.UNCLEAR;
+        return row.version() == version + 1 || (held != null && draft.ends(row, held)) ? Age.KNOWN : Age.UNCLEAR;
     }
 
     static OperatorException unclear(String what) {

@@ -157,7 +157,7 @@ final class Removal {
             draft.raiseFloor(wildcard, fences.floor(draft.rowsOf(hostname)));
         }
         if (row.isLive()) {
-            draft.mark(row, Row.Status.REMOVED);
+            draft.markRemoved(row);
         }
         draft.endMove(hostname);
     }

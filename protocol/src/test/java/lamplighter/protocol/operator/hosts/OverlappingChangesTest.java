@@ -140,6 +140,18 @@ class OverlappingChangesTest {
     }
 
     @Test
+    void aDeletedRowHasTheLastGenerationThatHadItsState() {
+        long generation = cluster.serving(SHOP).generation();
+
+        world.await(cluster.changes.deleteApp(SHOP));
+
+        assertThat(cluster.head().log())
+                .filteredOn(row -> row.app().equals(SHOP))
+                .extracting(Row::floor)
+                .containsExactly(generation);
+    }
+
+    @Test
     void aDeletionEndsAMoveIntoItsApp() {
         interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, "green")), true, Progress.NONE));
 
