@@ -88,7 +88,7 @@ def listens(port: int) -> bool:
 
 
 def lower_session(pid: int) -> None:
-    """Linux may share the CPU by session, and a new one starts at full priority. Busy apps would then delay `freeze`."""
+    """Linux may share the CPU by session, and a new one starts at full priority. Busy apps would delay `freeze`."""
     while True:
         try:
             with open(f"/proc/{pid}/autogroup", "wb", buffering=0) as session:
