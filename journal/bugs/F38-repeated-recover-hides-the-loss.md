@@ -4,9 +4,9 @@
 
 **Cause.** Losses were kept in memory and printed last. The first run's repairs removed the evidence, so the second found a sound bucket.
 
-**Fix.** `LossReport` stores each loss in `rosters/losses` before its repair. The command deletes that only after it has printed. Deriving the losses from the replaced
+**Fix.** `LossReport` stores each loss in `rosters/losses` before its repair. The command empties that only after it has printed. (At first it deleted it. An independent test found that the shipped policy forbids that, so that old losses were repeated for ever.) Deriving the losses from the replaced
 bindings was the other option; it cannot tell a loss that was reported from one that was not, and does nothing for the catalog.
 
 **Test.** `RecoveryTest.lossesThatAnInterruptedRecoveryRepairedAreReportedOnceByTheNext` fails on 0.4.0. The first case and its control pass.
 
-**Cost.** If the last delete fails, the next recovery repeats the losses, as those of an earlier one.
+**Cost.** If that last write fails, the next recovery repeats the losses, as those of an earlier one.

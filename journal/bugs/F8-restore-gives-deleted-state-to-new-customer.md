@@ -15,15 +15,20 @@ named in the report. Thinking through the orders in which a copy can meet a dele
 |---|---|
 | Older slots; the app deleted | Every row is deleted. |
 | Older slots; the app deleted, and the same hostname added again | The deleted row is overwritten, but the new row's floor is at or above the slot's generation. |
-| Older slots; the app deleted, and its name given to another hostname | A deleted row, though the slot's list of purges lacks the app and is not full. |
+| Older slots; the app deleted, and its name given to another hostname | The deleted row's floor, which a deletion sets to the last generation that held the state. |
 | An older catalog; the app deleted, and its successor has committed | The slot's list of purges has a version at or above the row's. |
 
 An app with state in two slots used to get one of them in silence. The other is now reported.
 
+**The first fix (ba81821) was broken within the hour**, by an independent test of recovery, in three ways. For the third row it asked whether the slot had *ever* purged that name. So a name
+that had been deleted once before still leaked; and a slot that `recover` had replaced, with no list of purges, cast doubt on a healthy app. No rule over what was stored could be exact, so
+deletions now store the fact. Also, removing a name raises the floor of the wildcard over it, which looked like the second row. That raise shares its version with the tombstone, and is exempt.
+A backup in which 0.4.0 made the deletion still has no evidence for the third row.
+
 **Options.** Purging the state in `recover` is simpler, and destroys a living customer's data in the fourth row. A birth number in both row and binding would be
 exact, but a row's stored form is positional, so that needs a new format, and would not help a backup that exists already.
 
-**Tests.** `MixedBackupTest`: four of five fail on 0.4.0; the fifth checks that a sound copy keeps every app. The first case and its control pass.
+**Tests.** `MixedBackupTest`: four fail on 0.4.0, and three more on the first fix. One checks that a sound copy keeps every app. All four cases and their controls pass.
 
 **Cost.** An app whose only hostname was removed and added back during the copy looks the same as the second row. It is dark until the operator adds it with `--app`.
 An import with an `app` column names the app, so the report must be read before it.

@@ -37,7 +37,7 @@ class HostnameListingIT {
                             .toString());
             Daemon box = cluster.box("a");
             box.awaitListening();
-            await().atMost(Cluster.PATIENCE).until(() -> listed(box) == HOSTNAMES);
+            await().atMost(Cluster.PATIENCE).ignoreExceptions().until(() -> listed(box) == HOSTNAMES);
             Path thread = protocolThread(box);
             long beating = cpuNanos(thread);
             long all = cpuNanos(box);

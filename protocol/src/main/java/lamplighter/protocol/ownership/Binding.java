@@ -219,11 +219,6 @@ public record Binding(
                 .findFirst();
     }
 
-    /** False only if no app of that name was ever deleted here. */
-    public boolean mayHavePurged(String app) {
-        return purged.containsKey(app) || purged.size() >= PURGES_KEPT;
-    }
-
     /** Without its owner and its state. */
     public Binding cleared(String newWrite, StoreTime now) {
         return new Binding(

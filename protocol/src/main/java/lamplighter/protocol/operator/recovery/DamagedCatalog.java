@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
@@ -33,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DamagedCatalog {
     private final Map<Key, Row> newest = new LinkedHashMap<>();
+
+    /** The numbers of the pages that are missing or corrupt. */
+    private final SortedSet<Integer> unreadable = new TreeSet<>();
+
     private final @Nullable CatalogHead head;
     private final @Nullable ETag tag;
     private final boolean fromCopy;
@@ -56,9 +62,10 @@ final class DamagedCatalog {
         Context context = session.context();
         return Futures.object(context, CatalogHead.KEY)
                 .thenCombine(session.headCopy().read(), DamagedCatalog::new)
-                .thenCompose(catalog -> catalog.pages(context)
-                        .thenCompose(pages -> session.eachPage(
-                                pages, "Reading the catalog", progress, page -> catalog.read(context, page)))
+                .thenCompose(catalog -> catalog.read(
+                                session, progress, catalog.head == null ? List.of() : catalog.head.pages())
+                        .thenCompose(_ -> catalog.otherPages(context))
+                        .thenCompose(pages -> catalog.read(session, progress, pages))
                         .thenApply(_ -> catalog));
     }
 
@@ -112,29 +119,46 @@ final class DamagedCatalog {
             return List.of("the catalog's head and its copy were lost, and with them the latest changes to hostnames:"
                     + " import your list again, with its app column, and check for removed hostnames that are back");
         }
+        if (!lacksRows()) {
+            return List.of();
+        }
         long lost =
                 head.hostnames() - newest.values().stream().filter(Row::isLive).count();
-        return lost > 0
-                ? List.of(lost + " hostnames were lost with their pages: import your list again, with its app column")
-                : List.of();
+        return List.of((lost > 0 ? lost + " hostnames were" : "some hostnames may have been")
+                + " lost with their pages: import your list again, with its app column, and check for removed hostnames"
+                + " that are back. An app with no hostname and no committed state may be forgotten, and its name given to"
+                + " a new customer");
     }
 
-    /** The copy may be a commit behind, and that commit may have replaced some of its pages. */
-    private CompletableFuture<List<PageRef>> pages(Context context) {
-        return head != null && !fromCopy
-                ? completedFuture(head.pages())
+    /** Each family of pages has every row. */
+    private boolean lacksRows() {
+        int firstSlotPage = PageRef.ofSlot(0);
+        return !unreadable.headSet(firstSlotPage).isEmpty()
+                && !unreadable.tailSet(firstSlotPage).isEmpty();
+    }
+
+    /**
+     * A backup of a running fleet may have older versions of the pages that its head names, and a spare copy may be a commit
+     * behind. They are read only as a last resort, since a newer page may be of a commit that never landed.
+     */
+    private CompletableFuture<List<PageRef>> otherPages(Context context) {
+        return head != null && !lacksRows()
+                ? completedFuture(List.of())
                 : Futures.list(context, PageRef.PREFIX)
                         .thenApply(listing -> listing.entries().stream()
                                 .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
-                                .filter(page -> head == null
-                                        || page.version() > head.version()
-                                        || page.equals(head.page(page.number())))
+                                .filter(page -> head == null || unreadable.contains(page.number()))
                                 .toList());
     }
 
-    private CompletableFuture<Void> read(Context context, PageRef page) {
-        return Futures.object(context, page.key())
-                .thenAccept(found -> found.ifPresent(object -> keep(page, object.body())));
+    private CompletableFuture<Void> read(Session session, Progress progress, List<PageRef> pages) {
+        return session.eachPage(
+                pages,
+                "Reading the catalog",
+                progress,
+                page -> Futures.object(session.context(), page.key())
+                        .thenAccept(found -> found.ifPresentOrElse(
+                                object -> keep(page, object.body()), () -> unreadable.add(page.number()))));
     }
 
     private void keep(PageRef page, byte[] body) {
@@ -142,7 +166,7 @@ final class DamagedCatalog {
         try {
             Page.decode(page, body).rows().forEach(this::keep);
         } catch (CatalogDamage _) {
-            // Its rows come from the other family of pages.
+            unreadable.add(page.number());
         }
     }
 

@@ -35,8 +35,10 @@ final class LossReport {
         this.context = context;
     }
 
+    /** It empties the object, which an operator's policy allows, and a delete could land after a later recovery's write. */
     static CompletableFuture<Void> forget(Context context) {
-        return Futures.delete(context, KEY);
+        return Futures.amend(
+                context, KEY, object -> lossesIn(object).isEmpty() ? Optional.empty() : storing(List.of(), object));
     }
 
     CompletableFuture<Void> add(List<String> losses) {
@@ -59,9 +61,11 @@ final class LossReport {
         List<String> stored = lossesIn(object);
         List<String> both =
                 Stream.concat(stored.stream(), found.stream()).distinct().toList();
-        return both.equals(stored)
-                ? Optional.empty()
-                : Optional.of(new Write(KEY, object == null ? null : object.tag(), Json.encode(new Stored(both))));
+        return both.equals(stored) ? Optional.empty() : storing(both, object);
+    }
+
+    private static Optional<Write> storing(List<String> losses, GetResult.@Nullable Found over) {
+        return Optional.of(new Write(KEY, over == null ? null : over.tag(), Json.encode(new Stored(losses))));
     }
 
     private static List<String> lossesIn(GetResult.@Nullable Found object) {

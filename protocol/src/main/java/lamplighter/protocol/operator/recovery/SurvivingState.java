@@ -2,16 +2,21 @@ package lamplighter.protocol.operator.recovery;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.ownership.Binding;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which apps have state in the bindings, and whether the catalog's rows belong to that state. A backup of a running fleet
@@ -21,19 +26,16 @@ import lamplighter.protocol.ownership.Binding;
  * whoever asks for the app by name.
  */
 final class SurvivingState {
-    /** By app, and then by slot. */
-    private final SortedMap<String, SortedMap<Integer, State>> states = new TreeMap<>();
+    /** By app, and then by slot: the highest floor of a row that the slot has been told of. */
+    private final SortedMap<String, SortedMap<Integer, Long>> states = new TreeMap<>();
 
     /** The catalog version of an app's last deletion that its slot remembers. */
     private final Map<Place, Long> deletions = new HashMap<>();
 
     private record Place(String app, int slot) {}
 
-    /**
-     * @param highestFloor the slot has been told of no row with a floor above it
-     * @param neverPurged the slot knows that no earlier app of this name was deleted
-     */
-    private record State(long highestFloor, boolean neverPurged) {}
+    /** The removal of a name raises the floor of the wildcard over it, in the same version, and deletes nothing. */
+    private record Raise(@Nullable String wildcard, long version) {}
 
     record Matched(List<Row> rows, List<String> losses) {}
 
@@ -46,26 +48,30 @@ final class SurvivingState {
         long highestFloor = Math.max(binding.generation() - 1, order == null ? 0 : order.floor());
         binding.states().keySet().stream()
                 .filter(app -> !ordered.containsKey(app))
-                .forEach(app -> states.computeIfAbsent(app, _ -> new TreeMap<>())
-                        .put(binding.slot(), new State(highestFloor, !binding.mayHavePurged(app))));
+                .forEach(
+                        app -> states.computeIfAbsent(app, _ -> new TreeMap<>()).put(binding.slot(), highestFloor));
     }
 
     int slotOf(String app, int otherwise) {
-        SortedMap<Integer, State> slots = states.get(app);
+        SortedMap<Integer, Long> slots = states.get(app);
         return slots == null || slots.containsKey(otherwise) ? otherwise : slots.firstKey();
     }
 
     /** @param rows with the versions that they were stored with, and each app's in one slot */
     Matched match(List<Row> rows) {
         var byApp = rows.stream().map(this::afterDeletions).collect(groupingBy(Row::app, LinkedHashMap::new, toList()));
+        Set<Raise> raises = rows.stream()
+                .filter(row -> !row.isLive())
+                .map(row -> new Raise(Hostname.wildcardOver(row.hostname()), row.version()))
+                .collect(toSet());
         var doubtful = new ArrayList<String>();
         var stranded = new ArrayList<String>();
         states.forEach((app, slots) -> {
             List<Row> own = byApp.computeIfAbsent(
                     app, _ -> List.of(new Row(app, app, slots.firstKey(), 0, Row.Status.REMOVED, 0)));
             int slot = own.getFirst().slot();
-            State state = slots.get(slot);
-            if (state != null && !belongTo(state, own)) {
+            Long highestFloor = slots.get(slot);
+            if (highestFloor != null && !belongTo(highestFloor, own, raises)) {
                 doubtful.add(app);
                 byApp.put(
                         app,
@@ -80,10 +86,11 @@ final class SurvivingState {
         });
         var losses = new ArrayList<String>();
         if (!doubtful.isEmpty()) {
-            losses.add(("these apps may hold the state of an app that was deleted, and are left with no hostname: %s."
-                            + " Start each afresh with 'lamplighter apps delete' before you import, or keep its state"
-                            + " with 'lamplighter hosts add --app'")
-                    .formatted(String.join(", ", doubtful)));
+            losses.add(
+                    ("these apps were deleted or changed while the backup was made, and are left with no hostname: %s."
+                                    + " Each keeps the state that the backup has under its name. If the name has passed to another customer, run"
+                                    + " 'lamplighter apps delete' before you import; otherwise import, or use 'lamplighter hosts add --app'")
+                            .formatted(String.join(", ", doubtful)));
         }
         if (!stranded.isEmpty()) {
             losses.add("these apps also have state outside their own slot, which they do not get: "
@@ -100,14 +107,15 @@ final class SurvivingState {
     }
 
     /**
-     * A catalog that is newer shows a deletion that the slot has not seen: by a deleted row, or by a floor that the hostname
-     * got when it was added again.
+     * A catalog that is newer shows a deletion by a floor that the slot has not reached. A deleted row has the last generation
+     * that held the state, and a hostname that is added again starts above that.
      */
-    private static boolean belongTo(State state, List<Row> rows) {
-        return rows.stream()
-                        .anyMatch(row -> row.status() != Row.Status.DELETED
-                                && row.floor() != Row.NEVER_LIVE
-                                && row.floor() <= state.highestFloor())
-                && !(state.neverPurged() && rows.stream().anyMatch(row -> row.status() == Row.Status.DELETED));
+    private static boolean belongTo(long highestFloor, List<Row> rows, Set<Raise> raises) {
+        Predicate<Row> reached = row -> row.floor() <= highestFloor;
+        Predicate<Row> deleted = row -> row.status() == Row.Status.DELETED;
+        return rows.stream().filter(deleted).allMatch(reached)
+                && rows.stream()
+                        .filter(deleted.negate().and(row -> row.floor() != Row.NEVER_LIVE))
+                        .anyMatch(reached.or(row -> raises.contains(new Raise(row.hostname(), row.version()))));
     }
 }

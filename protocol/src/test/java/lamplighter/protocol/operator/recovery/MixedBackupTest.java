@@ -3,10 +3,15 @@ package lamplighter.protocol.operator.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.TreeMap;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +88,77 @@ class MixedBackupTest {
 
         assertThat(cluster.state("another.example")).isEqualTo("the second customer's");
         assertThat(cluster.state("other0.example")).isEqualTo("moved about");
+    }
+
+    @Test
+    void norWhenItsNameHadBeenDeletedBefore() {
+        deleteShop();
+        cluster.add(SHOP, null);
+        cluster.commit(SHOP, "the second customer's");
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        cluster.add("another.example", SHOP);
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+    }
+
+    @Test
+    void aSlotThatWasReplacedOnceCastsNoDoubtOnItsApps() {
+        deleteShop();
+        cluster.add("another.example", SHOP);
+        world.erase(Binding.key(cluster.serving("another.example").slot()));
+        cluster.recover();
+        cluster.commit("another.example", "the second customer's");
+
+        assertThat(cluster.recover().losses()).isEmpty();
+    }
+
+    @Test
+    void aWildcardKeepsItsAppThoughANameBeneathItWasRemovedDuringTheCopy() {
+        cluster.add("*.wild.example", "wild");
+        cluster.add("one.wild.example", "other");
+        cluster.commit("*.wild.example", "kept");
+        for (int i = 0; i < 3; i++) {
+            cluster.replace("one.wild.example", "other" + i + ".example");
+            cluster.replace("one.wild.example", "other");
+        }
+        Runnable olderBindings = copy("apps/");
+        cluster.remove("one.wild.example");
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(cluster.state("*.wild.example")).isEqualTo("kept");
+    }
+
+    @Test
+    void olderPagesStandInForThoseThatTheCopyMissed() {
+        cluster.add(TestCluster.numbered("old", 3000));
+        Runnable olderPages = copy("catalog/pages/");
+        cluster.add(TestCluster.numbered("new", 3000));
+        world.await(cluster.changes.tidied());
+        olderPages.run();
+
+        assertThat(cluster.recover().losses())
+                .singleElement()
+                .asString()
+                .contains("import your list", "no committed state");
+
+        assertThat(cluster.rows())
+                .filteredOn(row -> row.hostname().startsWith("old"))
+                .hasSize(3000);
+    }
+
+    @Test
+    void thePagesOfAnImportThatNeverLandedStayOutWhenTheHeadIsLost() {
+        TestWorld.Machine interrupted = world.machine("interrupted");
+        var _ = new HostChanges(interrupted.context()).add(TestCluster.numbered("new", 3000), false, Progress.NONE);
+        world.runUntil(() -> world.keys("catalog/pages/").size() > 20);
+        interrupted.kill();
+        world.runFor(Duration.ofSeconds(1));
+        world.erase(CatalogHead.KEY);
+
+        assertThat(cluster.recover().hostnames()).isEqualTo(9);
     }
 
     private void deleteShop() {

@@ -269,6 +269,9 @@ class RecoveryTest {
 
         assertThat(String.join("\n", cluster.recover().losses())).contains("apps/5", "import your list again");
         assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(world.takeCalls())
+                .as("the operator's policy allows no delete there")
+                .noneMatch(call -> call.kind().equals("delete") && call.key().equals("rosters/losses"));
     }
 
     @Test
