@@ -5,15 +5,14 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 
 /** The settings that every AWS tool reads: the {@code AWS_*} variables first, then the profile files. */
 public record AwsEnvironment(Map<String, String> variables) {
@@ -53,7 +52,7 @@ public record AwsEnvironment(Map<String, String> variables) {
         String region = region();
         Proxy proxy = proxy(Address.of(location.bucket(), endpoint, region, dialect.virtualHost()));
         return new S3Config(
-                location, endpoint, region, this::credentials, caBundle().orElse(null), proxy, dialect);
+                location, endpoint, region, credentials(), caBundle().orElse(null), proxy, dialect);
     }
 
     private @Nullable Proxy proxy(Address store) {
@@ -80,17 +79,15 @@ public record AwsEnvironment(Map<String, String> variables) {
         return variable("AWS_CA_BUNDLE").map(Path::of);
     }
 
-    /** Keys in the variables, or else the SDK's whole chain, with profile files read again when they change. */
-    public AwsCredentialsProvider credentials() {
+    /** Makes providers of the keys in the variables, or else of a {@link CredentialSource}. */
+    Supplier<AwsCredentialsProvider> credentials() {
         Optional<String> id = variable("AWS_ACCESS_KEY_ID");
         Optional<String> secret = variable("AWS_SECRET_ACCESS_KEY");
         if (id.isEmpty() || secret.isEmpty()) {
-            return DefaultCredentialsProvider.builder()
-                    .profileFile(ProfileFileSupplier.defaultSupplier())
-                    .build();
+            return new CredentialSource();
         }
         Optional<String> token = variable("AWS_SESSION_TOKEN");
-        return StaticCredentialsProvider.create(
+        return () -> StaticCredentialsProvider.create(
                 token.isPresent()
                         ? AwsSessionCredentials.create(id.get(), secret.get(), token.get())
                         : AwsBasicCredentials.create(id.get(), secret.get()));

@@ -100,8 +100,7 @@ final class Caller {
         }
     }
 
-    private void timeOut(Promise<Reply> reply) {
-        connections.closeIdle();
+    private static void timeOut(Promise<Reply> reply) {
         reply.tryFailure(new TimeoutException("no reply within " + TIMEOUT.toMillis() + " ms"));
     }
 
@@ -109,7 +108,8 @@ final class Caller {
         if (thrown instanceof SdkException) {
             return new Failure(
                     Kind.REJECTED,
-                    "no AWS credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE");
+                    "no AWS credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE ("
+                            + thrown.getMessage() + ")");
         }
         Throwable cause = thrown instanceof DecoderException && thrown.getCause() != null ? thrown.getCause() : thrown;
         if (cause instanceof NotSslRecordException) {

@@ -7,22 +7,38 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, carrying one call at a time. It is used again only after a whole, well-formed reply. */
 final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    /** A server that has lost its drives throttles everything, and a front that has lost its route rejects everything. */
+    private static final int MOST_WITHOUT_VERDICT = 3;
+
     private final Channel channel;
     private final InetAddress address;
     private final Consumer<Connection> whenIdle;
+    private final Runnable whenUseless;
+    private final long openedNanos = System.nanoTime();
+
+    /** Replies in a row, by method, since a server may fail only its writes. */
+    private final Map<HttpMethod, Integer> withoutVerdict = new HashMap<>();
+
+    private HttpMethod method = HttpMethod.GET;
     private @Nullable Promise<Reply> call;
 
-    Connection(Channel channel, InetAddress address, Consumer<Connection> whenIdle) {
+    /** @param whenUseless runs if it is closed because call after call got no verdict */
+    Connection(Channel channel, InetAddress address, Consumer<Connection> whenIdle, Runnable whenUseless) {
+        this.whenUseless = whenUseless;
         this.channel = channel;
         this.address = address;
         this.whenIdle = whenIdle;
@@ -31,6 +47,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     /** Headers and body leave in one flush: MinIO locks a key for as long as its writer is stuck between them. */
     void send(FullHttpRequest request, Promise<Reply> reply) {
         call = reply;
+        method = request.method();
         var _ = reply.addListener(_ -> {
             if (!reply.isSuccess()) {
                 close();
@@ -44,6 +61,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
     InetAddress address() {
         return address;
+    }
+
+    Duration age() {
+        return Duration.ofNanos(System.nanoTime() - openedNanos);
     }
 
     boolean isOpen() {
@@ -63,9 +84,14 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
             call = null;
             var reply =
                     new Reply(response.status().code(), response.headers(), ByteBufUtil.getBytes(response.content()));
+            int fruitless = reply.isVerdict() ? 0 : withoutVerdict.getOrDefault(method, 0) + 1;
+            withoutVerdict.put(method, fruitless);
             // MinIO hangs up after a 412 without saying that it will, and the next call would be lost. Behind a load
             // balancer, only a new connection can get away from a server that fails.
-            if (HttpUtil.isKeepAlive(response) && reply.status() != 412 && !reply.isServerFault()) {
+            if (fruitless == MOST_WITHOUT_VERDICT) {
+                close();
+                whenUseless.run();
+            } else if (HttpUtil.isKeepAlive(response) && reply.status() != 412 && !reply.isServerFault()) {
                 whenIdle.accept(this);
             } else {
                 close();

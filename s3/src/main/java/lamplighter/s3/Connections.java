@@ -29,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ final class Connections {
     private static final int MAX_IDLE = 1024;
     private static final int CONNECT_TIMEOUT_MS = 3000;
     private static final Duration DNS_FRESH = Duration.ofSeconds(5);
+
+    /** S3's name has other addresses every few seconds, so a connection to one that it no longer has is kept this long. */
+    private static final Duration LIFE_OUTSIDE_DNS = Duration.ofSeconds(10);
 
     /** May block. */
     interface Resolver {
@@ -101,17 +105,19 @@ final class Connections {
         });
     }
 
-    /** After a call has timed out, the idle connections have probably lost their path too. */
-    void closeIdle() {
-        idle.forEach(each -> each.connection().close());
-        idle.clear();
+    private void closeIdle(Predicate<Idle> stale) {
+        while (!idle.isEmpty() && stale.test(idle.getFirst())) {
+            idle.removeFirst().connection().close();
+        }
     }
 
     private void send(List<InetAddress> choices, FullHttpRequest request, Promise<Reply> reply) {
         for (Iterator<Idle> newest = idle.descendingIterator(); newest.hasNext(); ) {
             Idle next = newest.next();
             Connection connection = next.connection();
-            if (!connection.isOpen() || isOld(next)) {
+            boolean leftBehind =
+                    !choices.contains(connection.address()) && connection.age().compareTo(LIFE_OUTSIDE_DNS) > 0;
+            if (!connection.isOpen() || isOld(next) || leftBehind) {
                 newest.remove();
                 connection.close();
             } else if (health.isAsGood(connection.address(), choices.getFirst())) {
@@ -148,18 +154,32 @@ final class Connections {
         });
     }
 
-    /** An address is marked down as soon as a call stalls there, so that the call's next copy goes elsewhere. */
+    /**
+     * As soon as a call stalls, its address is marked down, and the connections that have not answered since it was sent are
+     * closed. A gateway may have dropped them all, and the call's next copy must not take one.
+     */
     private void judge(InetAddress used, Future<Reply> call) {
-        Future<?> stalled = loop.schedule(() -> health.failed(used), Copies.STALLED.toNanos(), NANOSECONDS);
+        long sentNanos = System.nanoTime();
+        Future<?> stalled = loop.schedule(
+                () -> {
+                    health.failed(used);
+                    closeIdle(each -> each.sinceNanos() - sentNanos < 0);
+                },
+                Copies.STALLED.toNanos(),
+                NANOSECONDS);
         var _ = call.addListener(_ -> {
             boolean prompt = stalled.cancel(false);
-            if (call.isSuccess() && !call.getNow().isServerFault()) {
+            if (call.isSuccess() && call.getNow().isVerdict()) {
                 health.answered(used);
-            } else if (prompt) {
-                health.failed(used);
-                hosts.doubt();
+            } else if (prompt && (!call.isSuccess() || call.getNow().isServerFault())) {
+                avoid(used);
             }
         });
+    }
+
+    private void avoid(InetAddress failing) {
+        health.failed(failing);
+        hosts.doubt();
     }
 
     private ChannelFuture open(InetAddress choice) {
@@ -176,7 +196,7 @@ final class Connections {
                         .addLast(
                                 new HttpClientCodec(),
                                 new HttpObjectAggregator(MAX_REPLY_BYTES),
-                                new Connection(channel, choice, Connections.this::keep));
+                                new Connection(channel, choice, Connections.this::keep, () -> avoid(choice)));
             }
         });
         // A proxy looks the store's name up itself.
@@ -203,9 +223,7 @@ final class Connections {
 
     private void sweep() {
         sweepDue = false;
-        while (!idle.isEmpty() && isOld(idle.getFirst())) {
-            idle.removeFirst().connection().close();
-        }
+        closeIdle(Connections::isOld);
         sweepLater();
     }
 

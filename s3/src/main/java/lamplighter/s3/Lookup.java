@@ -10,15 +10,16 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A value whose source may block, such as DNS or a credential service, kept ready for an event loop. The source is
- * asked on another thread, one question at a time. While it is slow or failing, the last value stays in use, so that an
+ * asked on another thread, and asked again if it hangs. While it is slow or failing, the last value stays in use, so that an
  * outage of the source is not an outage of the bucket.
  */
 final class Lookup<T> {
-    /** At most one thread for each lookup, and none between questions. */
+    /** One thread for each question that is open, and none between questions. */
     private static final Executor BLOCKING = new ThreadPoolExecutor(
             0,
             Integer.MAX_VALUE,
@@ -30,6 +31,11 @@ final class Lookup<T> {
     /** After a failure or a doubt, the source is still not asked more often than this. */
     private static final Duration LEAST_GAP = Duration.ofSeconds(1);
 
+    /** A question that hangs keeps its thread, so the wait before the next doubles each time. */
+    private static final Duration FIRST_PATIENCE = Duration.ofSeconds(5);
+
+    private static final Duration LONGEST_PATIENCE = Duration.ofMinutes(2);
+
     private final EventExecutor loop;
     private final Duration freshFor;
     private final Callable<T> source;
@@ -37,6 +43,7 @@ final class Lookup<T> {
     private @Nullable Future<T> last;
     private @Nullable Promise<T> pending;
     private long askedAtNanos;
+    private Duration patience = FIRST_PATIENCE;
     private boolean doubted;
 
     Lookup(EventExecutor loop, Duration freshFor, Callable<T> source) {
@@ -51,7 +58,7 @@ final class Lookup<T> {
             return ask();
         }
         Future<T> known = last;
-        if (System.nanoTime() - askedAtNanos >= (doubted ? LEAST_GAP : freshFor).toNanos()) {
+        if (pending != null || wasAskedBefore(doubted ? LEAST_GAP : freshFor)) {
             var _ = ask();
         }
         return known;
@@ -62,13 +69,21 @@ final class Lookup<T> {
         doubted = true;
     }
 
+    private boolean wasAskedBefore(Duration ago) {
+        return System.nanoTime() - askedAtNanos >= ago.toNanos();
+    }
+
     private Future<T> ask() {
         if (pending != null) {
+            if (wasAskedBefore(patience)) {
+                patience = Spans.min(LONGEST_PATIENCE, patience.multipliedBy(2));
+                put(pending);
+            }
             return pending;
         }
         Promise<T> answer = loop.newPromise();
         pending = answer;
-        askedAtNanos = System.nanoTime();
+        patience = FIRST_PATIENCE;
         var _ = answer.addListener(_ -> {
             pending = null;
             doubted = !answer.isSuccess();
@@ -76,13 +91,23 @@ final class Lookup<T> {
                 last = answer;
             }
         });
-        BLOCKING.execute(() -> {
-            try {
-                answer.trySuccess(source.call());
-            } catch (Exception | LinkageError e) {
-                answer.tryFailure(e);
-            }
-        });
+        put(answer);
         return answer;
+    }
+
+    /** The first answer to any of the open questions counts. */
+    private void put(Promise<T> answer) {
+        askedAtNanos = System.nanoTime();
+        try {
+            BLOCKING.execute(() -> {
+                try {
+                    answer.trySuccess(source.call());
+                } catch (Exception | LinkageError e) {
+                    answer.tryFailure(e);
+                }
+            });
+        } catch (OutOfMemoryError noThread) {
+            answer.tryFailure(noThread);
+        }
     }
 }

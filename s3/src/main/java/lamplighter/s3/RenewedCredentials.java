@@ -3,6 +3,7 @@ package lamplighter.s3;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -40,25 +41,49 @@ final class RenewedCredentials {
         rejected = credentials;
     }
 
-    /** May block. One call at a time. */
-    synchronized AwsCredentials resolve() {
-        Instant now = clock.instant();
-        boolean due = now.isAfter(renewAt) || (current != null && current.equals(rejected));
-        if (provider == null || (due && Duration.between(obtained, now).abs().compareTo(LEAST_LIFE) > 0)) {
-            if (provider instanceof SdkAutoCloseable old) {
-                old.close();
-            }
-            provider = source.get();
-            current = null;
+    /** May block. It holds no lock meanwhile, so a call that hangs holds up no later one, which gets a new provider. */
+    AwsCredentials resolve() {
+        AwsCredentialsProvider asked = Objects.requireNonNullElseGet(takeProvider(), source);
+        try {
+            AwsCredentials resolved = asked.resolveCredentials();
+            keep(asked, resolved);
+            return resolved;
+        } catch (RuntimeException e) {
+            close(asked);
+            throw e;
         }
-        AwsCredentials resolved = provider.resolveCredentials();
+    }
+
+    /** Null if it is time for a new one. */
+    private synchronized @Nullable AwsCredentialsProvider takeProvider() {
+        Instant now = clock.instant();
+        AwsCredentialsProvider kept = provider;
+        provider = null;
+        boolean due = now.isAfter(renewAt) || (current != null && current.equals(rejected));
+        if (due && Duration.between(obtained, now).abs().compareTo(LEAST_LIFE) > 0) {
+            close(kept);
+            current = null;
+            return null;
+        }
+        return kept;
+    }
+
+    private synchronized void keep(AwsCredentialsProvider asked, AwsCredentials resolved) {
+        close(provider);
+        provider = asked;
         if (!resolved.equals(current)) {
+            Instant now = clock.instant();
             current = resolved;
             obtained = now;
             renewAt = resolved.expirationTime()
                     .map(end -> now.plus(Duration.between(now, end).dividedBy(2)))
                     .orElse(Instant.MAX);
         }
-        return resolved;
+    }
+
+    private static void close(@Nullable AwsCredentialsProvider provider) {
+        if (provider instanceof SdkAutoCloseable closeable) {
+            closeable.close();
+        }
     }
 }

@@ -59,7 +59,12 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
         return Objects.requireNonNullElse(Xml.text(text(), name), "");
     }
 
-    /** Whether another of the store's servers might have done better. A throttle is the whole bucket's. */
+    /** Whether the store did what was asked, or said why it must not. */
+    boolean isVerdict() {
+        return status / 100 == 2 || status == 304 || status == 412 || saysNoSuchKey();
+    }
+
+    /** Whether another of the store's servers would probably have done better. One throttle is the whole bucket's. */
     boolean isServerFault() {
         return status >= 500 && failure().kind() == Kind.UNAVAILABLE;
     }

@@ -14,6 +14,8 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.http.SdkHttpMethod;
 
 /** The store's name has two addresses. */
@@ -26,7 +28,8 @@ class ConnectionsTest {
             new ScriptedServer(new ServerSocket(listener.getLocalPort(), 16, addresses[1]));
     private final S3Config config = new S3Config(
             Client.LOCATION, first.endpoint("http://store.test"), "r", () -> Client.KEYS, null, null, Dialect.PLAIN);
-    private final Connections connections = new Connections(Client.LOOP, config, _ -> addresses);
+    private volatile InetAddress[] named = addresses;
+    private final Connections connections = new Connections(Client.LOOP, config, _ -> named);
 
     ConnectionsTest() throws IOException {}
 
@@ -87,5 +90,23 @@ class ConnectionsTest {
         first.script = _ -> error(503, "SlowDown");
         assertThat(new int[] {status(), status()}).containsExactly(503, 503);
         assertThat(first.connections).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"503, SlowDownRead", "404, NoRoute", "404, NoSuchBucket", "403, AccessDenied"})
+    void anAddressThatNeverGivesAVerdictIsLeft(int status, String code) {
+        first.script = _ -> error(status, code);
+        assertThat(new int[] {status(), status(), status(), status(), status()})
+                .containsExactly(status, status, status, 204, 204);
+    }
+
+    @Test
+    void aWorkingAddressIsLeftSoonAfterItHasLeftDns() throws InterruptedException {
+        status();
+        named = new InetAddress[] {addresses[1]};
+        while (second.requests.isEmpty()) {
+            assertThat(status()).isEqualTo(204);
+            Thread.sleep(200);
+        }
     }
 }

@@ -3,6 +3,7 @@ package lamplighter.s3;
 import static lamplighter.s3.ScriptedServer.error;
 import static lamplighter.s3.ScriptedServer.reply;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
 
 @Timeout(60)
 class CredentialsTest {
@@ -75,8 +77,58 @@ class CredentialsTest {
 
         server.script = _ -> reply(204, "");
         assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
-        assertThat(asked).hasValue(2);
         release.complete(null);
+    }
+
+    @Test
+    void aLookupThatHangsIsRepeated() throws InterruptedException {
+        var asked = new AtomicInteger();
+        var release = new CompletableFuture<Void>();
+        var client = client(() -> {
+            int question = asked.incrementAndGet();
+            if (question == 2) {
+                release.join();
+            }
+            return AwsSessionCredentials.create("id", "secret", "token-" + question);
+        });
+        server.script = request -> token(request).equals("token-1") ? error(400, "ExpiredToken") : reply(204, "");
+        while (client.delete() instanceof Failure) {
+            Thread.sleep(100);
+        }
+        assertThat(token(server.requests.getLast())).isEqualTo("token-3");
+        release.complete(null);
+    }
+
+    @Test
+    void aRoleThatCannotBeRenewedIsNotSwappedForAnotherIdentity(@TempDir Path dir) throws IOException {
+        String mock = server.endpoint("http://127.0.0.1").toString();
+        server.script = request -> request.line().contains("/machine")
+                ? reply(200, "{\"AccessKeyId\":\"machine\",\"SecretAccessKey\":\"s\",\"Token\":\"t\"}")
+                : error(403, "AccessDenied");
+        var settings = Map.of(
+                "aws.disableEc2Metadata",
+                "true",
+                "aws.region",
+                "us-east-1",
+                "aws.endpointUrlSts",
+                mock,
+                "aws.roleArn",
+                "arn:aws:iam::111122223333:role/box",
+                "aws.webIdentityTokenFile",
+                Files.writeString(dir.resolve("token"), "jwt").toString(),
+                "aws.containerCredentialsFullUri",
+                mock + "/machine");
+        settings.forEach(System::setProperty);
+        try {
+            AwsCredentialsProvider provider =
+                    new AwsEnvironment(Map.of()).credentials().get();
+            assertThatThrownBy(provider::resolveCredentials).isInstanceOf(SdkException.class);
+            assertThat(server.requests)
+                    .isNotEmpty()
+                    .allMatch(request -> request.body().contains("WebIdentityToken=jwt"));
+        } finally {
+            settings.keySet().forEach(System::clearProperty);
+        }
     }
 
     @Test
@@ -94,7 +146,8 @@ class CredentialsTest {
     void aSessionTokenInTheVariablesIsSent() {
         client(new AwsEnvironment(Map.of(
                                 "AWS_ACCESS_KEY_ID", "a", "AWS_SECRET_ACCESS_KEY", "b", "AWS_SESSION_TOKEN", "c"))
-                        .credentials())
+                        .credentials()
+                        .get())
                 .delete();
         assertThat(token(server.requests.getFirst())).isEqualTo("c");
     }

@@ -218,6 +218,30 @@ class S3BucketTest {
     }
 
     @Test
+    void theCopyOfAStalledCallTakesNoConnectionThatWasIdleBesideIt() throws InterruptedException {
+        var arrived = new CountDownLatch(5);
+        server.script = _ -> {
+            arrived.countDown();
+            arrived.await();
+            return reply(204, "");
+        };
+        Stream.generate(() -> client.<DeleteResult>start((s3, reply) -> s3.delete("k", reply)))
+                .limit(5)
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        server.script = request -> request.line().startsWith("GET") ? "" : reply(204, "");
+        var _ = client.<GetResult>start((s3, reply) -> s3.get("roster", null, reply));
+        while (server.requests.size() < 6) {
+            Thread.sleep(10);
+        }
+        Thread.sleep(Copies.STALLED.plusMillis(100));
+
+        assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
+        assertThat(server.connections).hasSize(6);
+    }
+
+    @Test
     void aConnectionThatTheStoreClosedIsNotUsedAgain() throws Exception {
         server.script = _ -> reply(204, "") + HANG_UP;
         client.delete();

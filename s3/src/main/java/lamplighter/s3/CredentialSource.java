@@ -1,0 +1,63 @@
+package lamplighter.s3;
+
+import static software.amazon.awssdk.core.SdkSystemSetting.AWS_ACCESS_KEY_ID;
+import static software.amazon.awssdk.core.SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_FULL_URI;
+import static software.amazon.awssdk.core.SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_RELATIVE_URI;
+import static software.amazon.awssdk.core.SdkSystemSetting.AWS_ROLE_ARN;
+import static software.amazon.awssdk.core.SdkSystemSetting.AWS_SECRET_ACCESS_KEY;
+import static software.amazon.awssdk.core.SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE;
+
+import java.util.List;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
+import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
+import software.amazon.awssdk.profiles.ProfileProperty;
+
+/**
+ * Makes a provider for the first source of credentials that is set up, in the SDK's order. The SDK's own chain takes the
+ * first that answers, so while a pod's role cannot be renewed it signs as the machine instead.
+ */
+final class CredentialSource implements Supplier<AwsCredentialsProvider> {
+    private static final List<String> PROFILE_SOURCES =
+            List.of(ProfileProperty.AWS_ACCESS_KEY_ID, ProfileProperty.ROLE_ARN, ProfileProperty.CREDENTIAL_PROCESS);
+
+    /** It stays so, since the file may be empty for a moment while it is rewritten. */
+    private volatile boolean hadProfile;
+
+    @Override
+    public AwsCredentialsProvider get() {
+        if (System.getProperty(AWS_ACCESS_KEY_ID.property()) != null
+                && System.getProperty(AWS_SECRET_ACCESS_KEY.property()) != null) {
+            return SystemPropertyCredentialsProvider.create();
+        } else if (isSet(AWS_WEB_IDENTITY_TOKEN_FILE) && isSet(AWS_ROLE_ARN)) {
+            return WebIdentityTokenFileCredentialsProvider.create();
+        } else if (hadProfile || hasProfile()) {
+            hadProfile = true;
+            return ProfileCredentialsProvider.builder()
+                    .profileFile(ProfileFileSupplier.defaultSupplier())
+                    .build();
+        } else if (isSet(AWS_CONTAINER_CREDENTIALS_RELATIVE_URI) || isSet(AWS_CONTAINER_CREDENTIALS_FULL_URI)) {
+            return ContainerCredentialsProvider.builder().build();
+        }
+        return InstanceProfileCredentialsProvider.create();
+    }
+
+    private static boolean isSet(SdkSystemSetting setting) {
+        return setting.getStringValue().filter(value -> !value.isBlank()).isPresent();
+    }
+
+    private static boolean hasProfile() {
+        return ProfileFile.defaultProfileFile()
+                .profile(ProfileFileSystemSetting.AWS_PROFILE.getStringValueOrThrow())
+                .filter(profile -> PROFILE_SOURCES.stream().anyMatch(profile.properties()::containsKey))
+                .isPresent();
+    }
+}
