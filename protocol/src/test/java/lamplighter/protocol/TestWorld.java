@@ -51,6 +51,7 @@ public final class TestWorld {
             new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
     private final SortedMap<String, Stored> objects = new TreeMap<>();
     private final List<Call> calls = new ArrayList<>();
+    private final Set<String> unreadable = new TreeSet<>();
     private final SplittableRandom random;
     private long nanos;
     private long serial;
@@ -107,7 +108,7 @@ public final class TestWorld {
         public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
             call("get", key, reply, reply::accept, () -> {
                 Stored stored = objects.get(key);
-                return stored == null
+                return stored == null || unreadable.contains(key)
                         ? new GetResult.Missing(storeTime())
                         : stored.tag().equals(known)
                                 ? new GetResult.Unchanged(storeTime())
@@ -252,6 +253,11 @@ public final class TestWorld {
 
     public void erase(String key) {
         objects.remove(key);
+    }
+
+    /** From now on a get of the key says that it is missing, and listings still show it. */
+    public void hideFromGets(String key) {
+        unreadable.add(key);
     }
 
     /** Running the result puts the bucket back as it is now. */

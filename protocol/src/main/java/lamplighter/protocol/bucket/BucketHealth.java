@@ -52,6 +52,7 @@ public final class BucketHealth {
     private final Map<Access, LocalTick> askedAt = new EnumMap<>(Access.class);
     private final Borrowing borrowing = new Borrowing();
     private @Nullable Failure lastFailure;
+    private Duration longestStuck = Duration.ZERO;
 
     /** @param again whether an earlier copy of the call failed or stalled */
     public void asked(Access access, boolean again, LocalTick now) {
@@ -92,6 +93,15 @@ public final class BucketHealth {
                 noteThrottling(now);
             }
         }
+    }
+
+    /** One call has failed again and again for that long, whatever became of the others. */
+    public void stuck(Duration span) {
+        longestStuck = Spans.max(longestStuck, span);
+    }
+
+    public Duration longestStuck() {
+        return longestStuck;
     }
 
     private void heard(Access access, LocalTick now) {

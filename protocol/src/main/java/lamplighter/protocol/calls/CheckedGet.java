@@ -1,5 +1,6 @@
 package lamplighter.protocol.calls;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.bucket.Bucket;
 import lamplighter.protocol.bucket.ETag;
@@ -11,8 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to read an object, in which a 404 is believed only if a listing lacks the key too. S3 can answer 404 for an
  * object that it has, and an object that is gone stops serving (rule 3). A 404 that the listing belies is a failed call.
+ *
+ * <p>The exception is a beat whose listed version is old. SeaweedFS goes on listing a deleted object's version from before
+ * versioning was turned on, so that call would fail for ever. Beats that old are deleted anyway, and a lost beat is no damage.
  */
 final class CheckedGet {
+    private static final String BEATS = "beats/";
+    private static final Duration OLD_BEAT = Duration.ofMinutes(2);
+
     private CheckedGet() {}
 
     static void send(Bucket bucket, String key, @Nullable ETag known, Consumer<GetResult> reply) {
@@ -30,7 +37,7 @@ final class CheckedGet {
             switch (result) {
                 case Failure failure -> reply.accept(failure);
                 case ListResult.Page page -> {
-                    if (page.entries().stream().anyMatch(entry -> entry.key().equals(key))) {
+                    if (page.entries().stream().anyMatch(entry -> entry.key().equals(key) && !isOldBeat(entry, page))) {
                         reply.accept(new Failure(Failure.Kind.UNAVAILABLE, "404 for " + key + ", which is listed"));
                     } else if (page.continuation() == null) {
                         reply.accept(new GetResult.Missing(page.now()));
@@ -40,5 +47,10 @@ final class CheckedGet {
                 }
             }
         });
+    }
+
+    private static boolean isOldBeat(ListResult.Entry entry, ListResult.Page page) {
+        return entry.key().startsWith(BEATS)
+                && page.now().since(entry.modified()).compareTo(OLD_BEAT) >= 0;
     }
 }

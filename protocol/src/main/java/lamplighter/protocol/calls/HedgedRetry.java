@@ -13,6 +13,9 @@ import lamplighter.protocol.time.Scheduler;
  * by another. Each attempt waits for its context's turn. The first verdict ends the retries, and every verdict is passed on.
  */
 public final class HedgedRetry<R> implements Scheduler.Timer {
+    /** So many failures in a row are no bad luck. Throttles do not count, since they refuse at random. */
+    private static final int STUCK = 10;
+
     private final Context context;
     private final BucketHealth.Access access;
     private final Backoff backoff;
@@ -21,6 +24,8 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
     private Scheduler.Timer next = Scheduler.Timer.NONE;
     private int sent;
     private int failures;
+    private int inARow;
+    private LocalTick failingSince = LocalTick.LONG_AGO;
     private boolean awaitingTurn;
     private boolean stopped;
 
@@ -100,6 +105,12 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
             context.report(Event.BUCKET_REJECTED, "the bucket rejects this node's requests: " + failure.reason());
         }
         context.bucketHealth().failed(access, failure, began, context.now());
+        inARow = failure.kind() == Failure.Kind.THROTTLED ? 0 : inARow + 1;
+        if (inARow == 1) {
+            failingSince = began;
+        } else if (inARow >= STUCK) {
+            context.bucketHealth().stuck(context.now().since(failingSince));
+        }
         if (attempt == sent && !awaitingTurn) {
             next.cancel();
             next = context.after(backoff.next(failure, ++failures), this::start);

@@ -6,14 +6,18 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.Events;
 import lamplighter.protocol.InterceptedContext;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.RequestPermits;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A context for work that must not wait for ever. The protocol's calls retry without end, as a box needs; under this
- * context they fall silent once the work is over, or once the bucket has stayed away or rejected it. A write that was
+ * context they fall silent once the work is over, or once the bucket has stayed away, rejected it, or kept failing one call. A write that was
  * given up on may still land, but only on the version that it read.
  */
 final class CommandDeadline extends InterceptedContext {
@@ -26,6 +30,7 @@ final class CommandDeadline extends InterceptedContext {
     private static final int REJECTIONS = 3;
 
     private final Context outer;
+    private final BucketHealth health = new BucketHealth();
     private final Consumer<RuntimeException> gaveUp;
     private @Nullable LocalTick failingSince;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
@@ -41,12 +46,13 @@ final class CommandDeadline extends InterceptedContext {
     }
 
     Context context() {
-        return new Context(this, this, outer.random(), (event, message) -> {
+        Events events = (event, message) -> {
             // These two come back to the caller as a failure.
             if (event != Event.BUCKET_REJECTED && event != Event.BUCKET_UNUSABLE) {
                 outer.report(event, message);
             }
-        });
+        };
+        return new Context(this, this, outer.random(), events, health, Json::decode, RequestPermits.RESERVED);
     }
 
     void end() {
@@ -69,13 +75,18 @@ final class CommandDeadline extends InterceptedContext {
             if (result instanceof Failure failure) {
                 judge(failure, sent);
             } else {
-                if (answeredAt.equals(LocalTick.LONG_AGO)) {
-                    rejections = 0;
-                }
+                rejections = 0;
                 answeredAt = now();
                 failingSince = null;
             }
             reply.accept(result);
+            Failure last = health.lastFailure();
+            if (last != null && health.longestStuck().compareTo(FOR_OUTAGE) >= 0) {
+                throw new OperatorException(
+                        OperatorException.Kind.UNAVAILABLE,
+                        "the bucket has failed one request for %d s: %s. It is safe to try again"
+                                .formatted(FOR_OUTAGE.toSeconds(), last.reason()));
+            }
         });
     }
 

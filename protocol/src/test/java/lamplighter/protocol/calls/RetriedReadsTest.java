@@ -3,6 +3,8 @@ package lamplighter.protocol.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.bucket.Failure;
@@ -41,6 +43,22 @@ class RetriedReadsTest {
         insist();
 
         assertThat(callsIn(3)).isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void a404ForAListedKeyIsBelievedOnlyOfAnOldBeat() {
+        for (String key : List.of("beats/a", "roster")) {
+            world.store(key, new byte[1]);
+            world.hideFromGets(key);
+        }
+        var beat = Futures.object(context, "beats/a");
+        var roster = Futures.object(context, "roster");
+
+        world.runFor(Duration.ofSeconds(100));
+        assertThat(beat).isNotDone();
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(beat).isCompletedWithValue(Optional.empty());
+        assertThat(roster).isNotDone();
     }
 
     private void insist() {

@@ -9,6 +9,7 @@ import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,26 @@ class CommandDeadlineTest {
         world.failWith(null);
 
         assertThat(world.await(roster).members()).isEmpty();
+    }
+
+    @Test
+    void aCallThatKeepsFailingEndsTheCommandThoughOthersAreAnswered() {
+        world.hideFromGets(RosterHead.KEY);
+
+        assertThatThrownBy(cluster::status).hasMessageContaining("failed one request for 30 s: 404 for roster");
+    }
+
+    @Test
+    void rejectionsWithAnswersBetweenThemDoNotAddUp() {
+        var session = new Session(cluster.context);
+        for (int i = 0; i < 5; i++) {
+            world.takeCalls();
+            world.failWith(new Failure(Failure.Kind.REJECTED, "403 AccessDenied"));
+            CompletableFuture<Roster> roster = session.run(Session::roster);
+            world.runUntil(() -> !world.takeCalls().isEmpty());
+            world.failWith(null);
+            assertThat(world.await(roster).members()).isEmpty();
+        }
     }
 
     @Test
