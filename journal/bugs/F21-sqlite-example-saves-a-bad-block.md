@@ -7,7 +7,7 @@
 **Cause.** Each save read the whole file back from the disk, and took every difference for SQLite's work. SQLite keeps no checksums.
 
 **Fix.** The database is open in memory, and a save serializes it. The disk holds only chunks, each checked against its name. `PRAGMA integrity_check` before each save was the other
-idea; it cannot see damage inside a note. The cache's folder is also named by a hash of the app, since a long name did not fit in a file's.
+idea; it cannot see damage inside a note.
 
 **Test.** `SqliteExampleIT` spoils a block of every cached file midway.
 

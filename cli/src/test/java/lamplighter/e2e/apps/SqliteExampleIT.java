@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,11 +45,24 @@ class SqliteExampleIT {
     @TempDir
     Path dir;
 
-    @Test
-    void noAcknowledgedNoteIsLost() throws Exception {
+    @BeforeEach
+    void aCacheThatAnyAppCanUse() throws IOException {
         Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
         Files.setPosixFilePermissions(
                 Files.createDirectory(dir.resolve("cache")), PosixFilePermissions.fromString("rwxrwxrwx"));
+    }
+
+    @Test
+    void anAppWithTheLongestNameStarts() {
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", HOST, "--app", "a".repeat(253));
+            box(cluster, "box");
+            servedBy(cluster.edge("e"), "box");
+        }
+    }
+
+    @Test
+    void noAcknowledgedNoteIsLost() throws Exception {
         try (var cluster = Cluster.start(dir);
                 var http = HttpClient.newBuilder()
                         .version(HttpClient.Version.HTTP_1_1)
