@@ -103,6 +103,40 @@ class CommandsIT {
     }
 
     @Test
+    void noClusterIsMadeAmongAnothersBeats() {
+        try (var cluster = Cluster.start(dir)) {
+            assertRefused(cluster.run("init", "--bucket", Cluster.BUCKET + "/beats"), 2, "may not end in 'beats'");
+            cluster.ok("init", "--bucket", Cluster.BUCKET + "/heartbeats");
+        }
+    }
+
+    @Test
+    void aRefusedSettingLeavesTheSlotsAlone() {
+        try (var cluster = Cluster.start(dir)) {
+            String before = cluster.ok("cluster", "show");
+
+            assertRefused(
+                    cluster.run("cluster", "set", "slots=65536", "budget=6000", "ride-out=on", "witness=off"),
+                    1,
+                    "ride-out=on needs witness=on");
+
+            assertThat(cluster.ok("cluster", "show")).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aLowBudgetKeepsLaterAppsWithinTheSlotsThatItCanRebind() {
+        try (var cluster = Cluster.start(dir)) {
+            assertThat(cluster.ok("cluster", "set", "budget=100")).contains("Lowered slots from 8192");
+            int limit = cluster.json("cluster", "show").findValue("slots").asInt();
+            assertThat(limit).isBetween(1, 8191);
+
+            assertThat(cluster.run("cluster", "set", "slots=" + limit).exit()).isZero();
+            assertRefused(cluster.run("cluster", "set", "slots=" + (limit + 1)), 1, "needs budget=");
+        }
+    }
+
+    @Test
     void aNewerFormatIsRefused() {
         try (var cluster = Cluster.start(dir);
                 var storedObjects = cluster.storedObjects()) {

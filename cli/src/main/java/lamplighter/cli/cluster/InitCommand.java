@@ -8,10 +8,14 @@ import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.doctor.Doctor;
 import lamplighter.node.doctor.Finding;
+import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.fleet.Init;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +44,12 @@ public final class InitCommand extends ReportingCommand {
             });
         }
         createBucket();
+        if (("/" + location().prefix()).endsWith("/" + Beat.PREFIX)
+                && await(context -> Session.once(context, session -> Futures.object(session.context(), Cluster.KEY)))
+                        .isEmpty()) {
+            throw wrongUsage(
+                    "a prefix may not end in 'beats': a cluster one level up would take this one's objects for its beats");
+        }
         List<Finding> findings = new Doctor(node(), Clock.systemUTC(), allowsUnsafeStore()).examine();
         findings.stream()
                 .filter(finding -> finding.verdict() != Finding.Verdict.OK)

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
             "  ride-out=on|off   Whether witnessed boxes serve reads through a bucket outage of any length.",
             "  orphan-wait=D     0s to 60s. How long edges hold a request for a hostname whose box is known dead.",
             "  retry-reads=on|off  Whether a GET or HEAD that a dead box left unanswered goes to the next owner.",
-            "  slots=N           How many objects new apps are spread over. It can only be raised.",
+            "  slots=N           How many objects new apps are spread over. Only a lower budget lowers it.",
             "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
         })
 final class SetCommand extends OperatorCommand {
@@ -35,6 +35,11 @@ final class SetCommand extends OperatorCommand {
         SettingsEdit edit = usable(() -> new SettingsEdit(pairs));
         ClusterSettings.View now = await(ClusterSettings::show);
         Roster roster = now.roster();
+        int limit = now.catalog().slotLimit();
+        if (edit.slots().orElse(limit) < limit) {
+            throw new IllegalStateException(
+                    "nothing was changed: slots is %d, and can only be raised".formatted(limit));
+        }
         var timings =
                 new Timings(edit.applyTo(roster.settings()), roster.members().size());
         var after = new Deadlines(timings, edit.slots().orElse(roster.slots()));
@@ -42,11 +47,25 @@ final class SetCommand extends OperatorCommand {
         if (after.missesMoreThan(new Deadlines(roster.timings(), roster.slots()))) {
             throw new IllegalStateException("nothing was changed: " + objection.orElseThrow());
         }
-        // First, because it is the only one that can still be refused.
-        edit.slots().ifPresent(limit -> change(changes -> changes.raiseSlotLimit(limit)));
+        // First, because they can still be refused, and because more slots may need the new budget.
         await(context -> ClusterSettings.set(context, edit::applyTo));
+        edit.slots().ifPresent(wanted -> change(changes -> changes.raiseSlotLimit(wanted)));
+        if (edit.slots().isEmpty() && edit.setsBudget()) {
+            keepSlotsWithin(after.mostSlots(limit), limit);
+        }
         objection.ifPresent(why -> err().println("Warning: " + why + "."));
         out().println("Set " + String.join(" ", pairs) + ".");
         return 0;
+    }
+
+    /** Otherwise a later import would open more slots than the budget can rebind in time. */
+    private void keepSlotsWithin(int most, int limit) {
+        int capped = most < limit ? change(changes -> changes.capSlotLimit(most)) : limit;
+        if (capped < limit) {
+            out().println(
+                            ("Lowered slots from %d to %d, so that this budget can rebind them in 60 s. Further apps share"
+                                            + " slots; raise slots again with the budget.")
+                                    .formatted(limit, capped));
+        }
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import lamplighter.cli.common.Converters;
 import lamplighter.node.Durations;
@@ -13,11 +14,12 @@ import lamplighter.protocol.link.Wire;
 /** The arguments of {@code cluster set}, all checked before any is applied. */
 final class SettingsEdit {
     private final List<UnaryOperator<Settings>> steps = new ArrayList<>();
+    private final Set<String> keys = new HashSet<>();
+    private UnaryOperator<Settings> rideOut = UnaryOperator.identity();
     private OptionalInt slots = OptionalInt.empty();
 
     /** @throws IllegalArgumentException for an unknown or repeated key, or a bad value */
     SettingsEdit(List<String> pairs) {
-        var keys = new HashSet<String>();
         for (String pair : pairs) {
             String[] parts = pair.split("=", 2);
             if (parts.length < 2) {
@@ -35,12 +37,17 @@ final class SettingsEdit {
         return slots;
     }
 
+    boolean setsBudget() {
+        return keys.contains("budget");
+    }
+
     Settings applyTo(Settings settings) {
         Settings result = settings;
         for (UnaryOperator<Settings> step : steps) {
             result = step.apply(result);
         }
-        return result;
+        // Last, since witness=off would otherwise undo it, and hide that the two contradict each other.
+        return rideOut.apply(result);
     }
 
     private void add(String key, String value) {
@@ -51,7 +58,7 @@ final class SettingsEdit {
             case "rebalance" -> steps.add(settings -> settings.withRebalance(isOn(key, value)));
             case "witness" -> steps.add(settings -> settings.withWitness(isOn(key, value)));
             case "witness-lease" -> steps.add(settings -> settings.withWitnessLeaseMillis(leaseMillis(value)));
-            case "ride-out" -> steps.add(settings -> settings.withRideOut(isOn(key, value)));
+            case "ride-out" -> rideOut = settings -> settings.withRideOut(isOn(key, value));
             case "orphan-wait" ->
                 steps.add(settings -> settings.withOrphanWaitMillis(
                         value.equals("0") ? 0 : Durations.parse(value).toMillis()));

@@ -118,6 +118,15 @@ public record Deadlines(Timings timings, int slots) {
         return Stream.of(Case.values()).anyMatch(trouble -> overrun(trouble).compareTo(before.overrun(trouble)) > 0);
     }
 
+    /** How far the slots may grow, up to the limit, and miss no deadline by more than these do. At least 1. */
+    public int mostSlots(int limit) {
+        int most = limit;
+        while (most > Math.max(1, slots) && new Deadlines(timings, most).missesMoreThan(this)) {
+            most--;
+        }
+        return most;
+    }
+
     private Duration overrun(Case trouble) {
         return Spans.max(
                 Duration.ZERO,
