@@ -18,6 +18,7 @@ import lamplighter.protocol.time.Scheduler;
 /** The commits that wait for a slot's next write: each app's latest, at a rate that no one app can exceed. */
 final class CommitQueue {
     private static final Duration GAP = Duration.ofMillis(100);
+    private static final Duration THROTTLED_GAP = Duration.ofSeconds(1);
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(20);
 
     private static final class Caller {
@@ -97,7 +98,7 @@ final class CommitQueue {
     /** Takes the commits that may be written now. */
     Map<String, byte[]> take() {
         LocalTick now = context.now();
-        LocalTick next = now.plus(GAP);
+        LocalTick next = now.plus(context.bucketHealth().throttling(now) ? THROTTLED_GAP : GAP);
         var states = new LinkedHashMap<String, byte[]>();
         waiting.forEach((app, entry) -> {
             if (!now.isBefore(allowedAt(app))) {

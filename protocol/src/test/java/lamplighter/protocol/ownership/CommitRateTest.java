@@ -59,6 +59,24 @@ class CommitRateTest {
     }
 
     @Test
+    void underAThrottleItCostsOneWriteASecond() {
+        cluster.add("shop.example", "shop");
+        cluster.startBoxes("a");
+        Tenure tenure = cluster.serving("shop.example");
+        var stored = new HashSet<String>();
+        for (int step = 1; step <= 100 * SECONDS; step++) {
+            cluster.world.failWith(step / 5 % 3 == 0 ? new Failure(Failure.Kind.THROTTLED, "SlowDown") : null);
+            tenure.commit("shop", Integer.toString(step).getBytes(UTF_8), outcomes::add);
+            cluster.world.runFor(Duration.ofMillis(10));
+            if (step > 50 * SECONDS) {
+                stored.add(new String(tenure.state("shop"), UTF_8));
+            }
+        }
+
+        assertThat(stored).hasSizeBetween(SECONDS / 4, SECONDS / 2 + 1);
+    }
+
+    @Test
     void aCommitIsStillBeingSavedAfterItsCallerIsToldUnknown() {
         cluster.add("shop.example", "shop");
         cluster.startBoxes("a");
