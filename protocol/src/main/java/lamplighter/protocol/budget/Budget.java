@@ -38,6 +38,7 @@ public final class Budget {
     private static final double MOST_BORROWED = 0.9;
 
     private static final double CATCHING_UP = 2;
+    private static final double MOST_CATCHING_UP = 8;
     private static final Duration WORTH_LONGER_LEASES = Duration.ofSeconds(3);
 
     private final Context context;
@@ -47,6 +48,7 @@ public final class Budget {
     private double claimShare;
     private double releaseShare;
     private double fleetBacklog;
+    private LocalTick inStepAt = LocalTick.LONG_AGO;
     private LocalTick backlogAt = LocalTick.LONG_AGO;
 
     /** @param mayBegin whether jobs may begin; call {@link #wake} when it turns true */
@@ -115,11 +117,22 @@ public final class Budget {
 
     private double rate(Priority priority) {
         return switch (priority) {
-            case CLAIM -> spareRate() * Math.max(claimShare, fairShare()) * (isLastToFinish() ? CATCHING_UP : 1);
+            case CLAIM -> spareRate() * Math.max(claimShare, fairShare()) * catchingUp();
             case RELEASE -> spareRate() * Math.max(releaseShare, fairShare() / 3); // The claim costs twice as much.
             case COMMIT, HOUSEKEEPING ->
                 Math.min(MOST_BORROWED * spareRate(), health.borrowing().rate(context.now()));
         };
+    }
+
+    /** A box that is last to finish doubles its pace, and again in each second in which nothing holds it back. */
+    private double catchingUp() {
+        if (!isLastToFinish()) {
+            inStepAt = context.now();
+            return 1;
+        }
+        boolean doubling = health.isSlow() && !context.elapsed(inStepAt, Deadlines.REBOUND);
+        double seconds = doubling ? context.now().since(inStepAt).toNanos() / 1e9 : 0;
+        return Math.min(MOST_CATCHING_UP, CATCHING_UP * StrictMath.pow(2, seconds));
     }
 
     /** Retries put some boxes behind the rest. If all are behind, a throttle soon says so, and a brown-out has no room. */
