@@ -11,7 +11,7 @@ import lamplighter.protocol.roster.Roster;
 /**
  * Names the box that is next in line for each slot of a silent heir, while that heir's lease runs out. The standby reads the
  * binding. If the heir owns it, one write is left to do after the seal. If the heir never claimed it, the standby does so
- * at once, and no orphan waits out a second lease. An heir on probation, which a slow one is, gets standbys too.
+ * at once, and no orphan waits out a second lease. An heir that is unwell, or on probation as a slow one is, gets standbys too.
  *
  * <p>A standby that goes silent too opens the slot to all, so a chain of dying heirs is at most two long. None of this can
  * take a slot from a member (rule 9), so a false alarm costs only the reads.

@@ -75,7 +75,9 @@ final class SlotAssigner {
             return new int[0];
         }
         // If this warden's calls lag too, the fault is the bucket's, and a standby would be no quicker.
-        Predicate<Member> doubted = member -> member.state() == BoxState.PROBATION && !health.isLagging();
+        Predicate<Member> slow = member -> member.state() == BoxState.PROBATION && !health.isLagging();
+        // Only so many unwell boxes are emptied, and that cap must not keep an orphan with one that cannot claim it.
+        Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL);
         int[] changes = Standbys.changes(
                 next, Fitness.of(next, table::isOverdue), doubted.or(table::isSuspect), doubted.or(table::isOverdue));
         standbysChangedAt = changes.length == 0 ? standbysChangedAt : context.now();
