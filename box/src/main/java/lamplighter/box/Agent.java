@@ -165,13 +165,13 @@ public final class Agent implements AutoCloseable {
                 : Optional.ofNullable(refused.getNow(box.unfit())).or(this::complaint);
     }
 
-    /** Hands every app over and leaves the fleet. Completes with false if that did not finish in time. */
+    /** Hands every app over and leaves the fleet. Completes with false if that did not finish in time, or met damage. */
     public CompletableFuture<Boolean> drain() {
         leaving = true;
         Duration limit = DRAIN_ALLOWANCE
                 .plus(settings.timeouts().drain().multipliedBy(2))
                 .plus(settings.timeouts().stop());
-        return node.<Boolean>start(done -> box.drain(() -> done.accept(true)))
+        return node.<Boolean>start(done -> box.drain(() -> done.accept(!box.drainMetDamage())))
                 .completeOnTimeout(false, limit.toMillis(), MILLISECONDS)
                 .thenCompose(left ->
                         relay.drain().thenApply(_ -> left).completeOnTimeout(left, FAREWELL.toMillis(), MILLISECONDS));

@@ -71,7 +71,7 @@ public final class BoxCommand implements Callable<Integer> {
             return 1;
         }
         if (!drained.join()) {
-            LOG.log(WARNING, "the handover did not finish in time; exiting, so the guard kills the apps and seals");
+            LOG.log(WARNING, "the handover did not finish; exiting, so the guard kills the apps and seals");
             return 1;
         }
         guard.dismiss();

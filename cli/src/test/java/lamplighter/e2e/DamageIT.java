@@ -26,12 +26,13 @@ class DamageIT {
     Path dir;
 
     private Cluster cluster;
+    private Daemon box;
     private Daemon edge;
 
     @BeforeEach
     void aFleetThatServes() {
         cluster = Cluster.start(dir);
-        cluster.box("a");
+        box = cluster.box("a");
         edge = cluster.edge("edge");
         cluster.ok("hosts", "add", SHOP, "second.example", "third.example");
         edge.served(SHOP);
@@ -89,9 +90,13 @@ class DamageIT {
         edge.served("second.example");
         edge.served("third.example");
 
+        box.kill(); // Or it would write its bindings back.
+
         try (var storedObjects = cluster.storedObjects()) {
             storedObjects.delete("apps/1");
             storedObjects.overwrite("apps/2", "not a binding");
+            cluster.box("b");
+            edge.served(SHOP);
             for (String hostname : List.of("second.example", "third.example")) {
                 assertThat(edge.request("POST", hostname, "/").statusCode()).isNotEqualTo(200);
                 edge.awaitReply(hostname, reply -> reply.statusCode() == 503);
@@ -109,10 +114,25 @@ class DamageIT {
             storedObjects.overwrite("roster", "not a roster");
         }
 
-        assertThat(cluster.ok("recover")).contains("2 slots were missing or corrupt", "the roster was lost");
+        assertThat(cluster.ok("recover"))
+                .contains("2 slots were missing or corrupt")
+                .doesNotContain("the roster was lost");
         cluster.ok("hosts", "import", export.toString());
         assertServedAbove(before, 1);
         assertThat(generation(edge.served("third.example"))).isGreaterThan(before);
+    }
+
+    @Test
+    void anOwnerWritesItsLostBindingBack() throws IOException {
+        long before = generation(edge.served(SHOP));
+
+        try (var storedObjects = cluster.storedObjects()) {
+            storedObjects.delete("apps/0");
+        }
+
+        JsonNode answer = edge.served(SHOP, served -> generation(served) > before);
+        assertThat(answer.path("count").asInt()).isOne();
+        assertThat(box.log()).contains("its owner has written it back");
     }
 
     private void assertStopped() {

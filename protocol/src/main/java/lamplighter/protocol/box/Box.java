@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -17,6 +18,7 @@ import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.membership.NameClaim;
 import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.ownership.SeenBinding;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.warden.WardenRole;
@@ -35,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Box {
     private static final Duration LAST_SEAL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration HALT_CHECK = Duration.ofMillis(50);
+
+    /** How often a warden looks for an edge's report of damage. */
+    private static final Duration REPORT_POLL = Duration.ofSeconds(2);
 
     private final Context context;
     private final Profile profile;
@@ -47,6 +53,7 @@ public final class Box {
     private final Scope running;
     private final RosterPolling polling;
     private final ChoicesKeeper choices;
+    private final MemoryKeeper memory;
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
@@ -56,8 +63,13 @@ public final class Box {
     private List<String> past = List.of();
     private @Nullable String complaint;
     private @Nullable Runnable drained;
+    private boolean drainMetDamage;
 
     public Box(Context context, Profile profile, Apps apps) {
+        this(context, profile, apps, Memory.NONE);
+    }
+
+    public Box(Context context, Profile profile, Apps apps, Memory memory) {
         this.context = context;
         this.profile = profile;
         this.apps = apps;
@@ -72,12 +84,15 @@ public final class Box {
         polling = new RosterPolling(running, follower, warden.takeover(), this::awaited, this::rosterRead);
         choices = new ChoicesKeeper(running.context());
         shortLease = new ShortLease(apps.freezeTime());
-        edges = new EdgeDirectory(context);
+        this.memory = new MemoryKeeper(running.context(), follower, memory);
+        edges = new EdgeDirectory(context, running.whileOpen(follower::heed));
         gate = new LeaseGate(context.scheduler(), () -> current);
     }
 
     public void start() {
         polling.poll();
+        memory.start();
+        lookForReports();
     }
 
     /** Any thread may use it. */
@@ -130,7 +145,10 @@ public final class Box {
         }
     }
 
-    /** Hands every slot over, seals the incarnation and stops. If the bucket is away, it kills the apps and gives up. */
+    /**
+     * Hands every slot over, seals the incarnation and stops. If the bucket is away, it kills the apps and gives up. But a
+     * box that knows of damage stays until the roster is halted.
+     */
     public void drain(Runnable done) {
         if (drained != null) {
             return;
@@ -142,13 +160,19 @@ public final class Box {
             polling.expectNews();
             new Drain(follower, current, cause -> end(cause, false)).proceed();
         } else if (!killing) {
-            stop();
+            afterHalt(this::stop);
         }
+    }
+
+    /** Whether damage to the bucket cut the handover of a {@link #drain} short. */
+    public boolean drainMetDamage() {
+        return drainMetDamage;
     }
 
     /** Stops serving, beating and claiming, at once and for good. The caller stops the apps, and only then seals. */
     public void halt() {
         halted = true;
+        memory.keep();
         stopClaiming();
         running.close();
         if (current != null) {
@@ -169,10 +193,13 @@ public final class Box {
 
     private void rosterRead() {
         String damage = follower.damage();
+        memory.rosterRead();
         if (damage != null) {
             stopClaiming();
+            memory.keep();
             choices.keep(follower.roster());
             if (current != null) {
+                drainMetDamage = drained != null;
                 end("the bucket cannot be trusted: " + damage, false);
             }
         } else if (current != null) {
@@ -183,6 +210,26 @@ public final class Box {
         }
         warden.reconsider();
         polling.schedule();
+    }
+
+    /** An edge may not write the roster, so it leaves its evidence in the directory. */
+    private void lookForReports() {
+        // On a strained bucket many boxes stand in for the wardens at once.
+        if (follower.damage() == null
+                && warden.isOn()
+                && (warden.takeover().isWarden() || !context.bucketHealth().strained(context.now()))) {
+            edges.lookForReport();
+        }
+        running.context().after(REPORT_POLL, this::lookForReports);
+    }
+
+    /** Nobody else may know of the damage, and a seal would let an heir serve the older data. */
+    private void afterHalt(Runnable task) {
+        if (follower.owesHalt()) {
+            running.context().after(HALT_CHECK, () -> afterHalt(task));
+        } else {
+            task.run();
+        }
     }
 
     private void stopClaiming() {
@@ -219,18 +266,19 @@ public final class Box {
                 killing = false;
                 polling.poll();
             } else {
-                sealAndStop(ended.id(), cause, crashed);
+                afterHalt(() -> sealAndStop(ended.id(), cause, crashed));
             }
         }));
     }
 
     private void sealAndStop(String incarnation, String cause, boolean crashed) {
         Context last = running.context();
-        OwnSeal.seal(last, profile.box(), incarnation, cause, crashed, this::stop);
-        last.after(LAST_SEAL_TIMEOUT, this::stop);
+        OwnSeal.seal(last, profile.box(), incarnation, cause, crashed, () -> afterHalt(this::stop));
+        last.after(LAST_SEAL_TIMEOUT, () -> afterHalt(this::stop));
     }
 
     private void stop() {
+        memory.keep();
         running.close();
         follower.stop();
         requireNonNull(drained).run();
@@ -250,6 +298,11 @@ public final class Box {
         @Override
         public void died(String cause) {
             end(cause, true);
+        }
+
+        @Override
+        public Map<Integer, SeenBinding> seenBindings() {
+            return memory.bindings();
         }
 
         @Override

@@ -55,9 +55,9 @@ final class EdgeSessions {
     private final Debouncer flush;
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final RollCall rollCall;
+    private final CatalogVersion catalog;
     private @Nullable Session heardLast;
     private LocalTick toldUntil = LocalTick.LONG_AGO;
-    private long newestCatalog = -1;
 
     EdgeSessions(Scope scope, String incarnation, Source source) {
         this.scope = scope;
@@ -66,6 +66,7 @@ final class EdgeSessions {
         this.source = source;
         flush = new Debouncer(context, GATHER, this::flush);
         rollCall = new RollCall(context, new ForRollCall());
+        catalog = new CatalogVersion(context, this::tellAll);
     }
 
     LinkListener<ToBox> accept(Link<ToEdge> link) {
@@ -91,6 +92,10 @@ final class EdgeSessions {
         sessions.stream()
                 .filter(session -> session.hello != null && session.hello.edge().equals(edge))
                 .forEach(session -> session.link.send(message));
+    }
+
+    void sendAll(ToEdge message) {
+        sessions.stream().filter(session -> session.hello != null).forEach(session -> session.link.send(message));
     }
 
     void slotChanged(int slot) {
@@ -213,7 +218,7 @@ final class EdgeSessions {
                 hangUp();
             } else {
                 if (message instanceof ToBox.Hint asked) {
-                    newestCatalog = Math.max(newestCatalog, Objects.requireNonNullElse(asked.catalog(), -1L));
+                    catalog.heard(Objects.requireNonNullElse(asked.catalog(), -1L));
                     if (asked.serial() != hint) {
                         hint = asked.serial();
                         hintAt = context.now();
@@ -223,6 +228,8 @@ final class EdgeSessions {
                     pinged = false;
                     heardLast = this;
                     rollCall.heard(hello.edgeName(), asked.reach());
+                } else if (message instanceof ToBox.CatalogQuery) {
+                    catalog.read();
                 }
                 source.heard(hello.edge(), message);
             }
@@ -248,7 +255,7 @@ final class EdgeSessions {
             long bucketAge =
                     context.now().since(context.bucketHealth().answeredAt()).toMillis();
             link.send(new ToEdge.Word(
-                    hint, leaseMillis, source.roster().epoch(), held, dropped, bucketAge, newestCatalog));
+                    hint, leaseMillis, source.roster().epoch(), held, dropped, bucketAge, catalog.newest()));
         }
     }
 }

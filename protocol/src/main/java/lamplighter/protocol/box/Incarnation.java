@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
@@ -20,6 +21,8 @@ import lamplighter.protocol.membership.NameClaim;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Holding;
 import lamplighter.protocol.ownership.Holdings;
+import lamplighter.protocol.ownership.SeenBinding;
+import lamplighter.protocol.roster.DamageReport;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
@@ -46,6 +49,9 @@ final class Incarnation {
 
         /** The incarnation cannot go on. The agent calls {@link #end}. */
         void died(String cause);
+
+        /** What the box has seen of each binding, in this life and earlier ones. */
+        Map<Integer, SeenBinding> seenBindings();
 
         /** The roster is about to change on this box's account, and no edge may be able to say so. */
         void expectNewHeirs();
@@ -186,6 +192,10 @@ final class Incarnation {
 
     void end() {
         lease.end();
+        DamageReport report = follower.report();
+        if (report != null) { // The halt may take longer to land than this box's lease lasts.
+            edgeSessions.sendAll(new ToEdge.Damage(report));
+        }
         edgeSessions.dismiss();
         scope.close();
         if (holdings != null) {
@@ -197,7 +207,8 @@ final class Incarnation {
         Member member = self == null ? roster.named(profile.box()) : null;
         if (member != null && member.incarnation().equals(id)) {
             self = member.asOwner();
-            holdings = new Holdings(context, agentsThread, self, follower, known, apps, new ForHoldings());
+            holdings = new Holdings(
+                    context, agentsThread, self, follower, known, agent.seenBindings(), apps, new ForHoldings());
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
             reachability.admitted();
             // The lease begins with that beat, so that nothing is promised on a joiner's long one.
@@ -221,6 +232,10 @@ final class Incarnation {
             if (!holdings.all().isEmpty()) { // With frozen apps it can hand nothing over.
                 context.scheduler().execute(() -> agent.died(why));
             }
+            return why;
+        } else if (reachability.cannotRelease(holdings)) {
+            String why = "its beats get through, and the release of a slot does not";
+            context.scheduler().execute(() -> agent.died(why));
             return why;
         }
         return reachability.isStuck(holdings)
@@ -271,6 +286,11 @@ final class Incarnation {
         @Override
         public void stopped(String cause) {
             agent.died(cause);
+        }
+
+        @Override
+        public boolean ifMatchMayCreate() {
+            return holdings == null || holdings.ifMatchMayCreate();
         }
 
         @Override
@@ -353,7 +373,7 @@ final class Incarnation {
                 case ToBox.Vouch vouch -> vouching.received(edge, vouch);
                 case ToBox.Withdrawal withdrawal -> warden.withdrawn(edge, withdrawal);
                 case ToBox.Silent silent -> warden.reportedSilent(edge, silent.box());
-                case ToBox.Hello _ -> {}
+                case ToBox.Hello _, ToBox.CatalogQuery _ -> {}
             }
         }
     }

@@ -2,6 +2,7 @@ package lamplighter.protocol.box;
 
 import java.time.Duration;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.BeatWriter;
 import lamplighter.protocol.membership.Lease;
@@ -14,6 +15,9 @@ final class Reachability {
 
     private static final Duration LATELY = Timings.LONGEST_LEASE.dividedBy(2);
 
+    /** Giving up restarts every app of the box, so it waits for half of the time that an orphan may be dark. */
+    private static final Duration LONGEST_RELEASE = Duration.ofSeconds(30);
+
     private final Context context;
     private final BeatWriter beats;
     private final Lease lease;
@@ -21,6 +25,7 @@ final class Reachability {
 
     private LocalTick runningSince = LocalTick.LONG_AGO;
     private LocalTick inVainSince;
+    private LocalTick troubledAt = LocalTick.LONG_AGO;
 
     Reachability(Context context, BeatWriter beats, Lease lease, RosterFollower follower) {
         this.context = context;
@@ -46,6 +51,20 @@ final class Reachability {
             inVainSince = context.now();
         }
         return inVainSince.plus(Timings.LONGEST_LEASE).isBefore(beats.lastLanded());
+    }
+
+    /**
+     * Whether a closed slot's release has long been hanging while beats and reads got through. It may yet land, so the box
+     * cannot serve the slot again, and no heir can claim it from a member. Ask at every beat.
+     */
+    boolean cannotRelease(Holdings holdings) {
+        if (!lease.runsOnBeats()
+                || context.bucketHealth().throttling(context.now())
+                || follower.unanswered().compareTo(BucketHealth.OUTAGE) > 0) {
+            troubledAt = context.now();
+        }
+        return context.elapsed(troubledAt.orLater(runningSince).orLater(beats.steadySince()), LONGEST_RELEASE)
+                && holdings.cannotReleaseFor(LONGEST_RELEASE);
     }
 
     /** Whether claims or reads hang, with no outage or throttling to explain it. */

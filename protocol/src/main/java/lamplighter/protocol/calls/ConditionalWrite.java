@@ -10,6 +10,7 @@ import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.PutResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -39,21 +40,30 @@ public final class ConditionalWrite implements Scheduler.Timer {
     private final Context context;
     private final Write write;
     private final Consumer<Outcome> settled;
+    private final @Nullable Duration resendFor;
     private Scheduler.Timer step = Scheduler.Timer.NONE;
     private int copies;
     private boolean reading;
     private boolean over;
 
-    private ConditionalWrite(Context context, Write write, Consumer<Outcome> settled) {
+    private ConditionalWrite(Context context, Write write, @Nullable Duration resendFor, Consumer<Outcome> settled) {
         this.context = context;
+        this.resendFor = resendFor;
         this.write = write;
         this.settled = settled;
     }
 
     public static ConditionalWrite start(Context context, Write write, Consumer<Outcome> settled) {
-        var conditionalWrite = new ConditionalWrite(context, write, settled);
-        conditionalWrite.send();
-        return conditionalWrite;
+        return new ConditionalWrite(context, write, null, settled).send();
+    }
+
+    /**
+     * For a key that may be deleted meanwhile, and would be made again where {@code If-Match} creates. After that long,
+     * no copy is sent until a read has shown that the condition still holds.
+     */
+    public static ConditionalWrite rechecking(
+            Context context, Write write, Duration resendFor, Consumer<Outcome> settled) {
+        return new ConditionalWrite(context, write, resendFor, settled).send();
     }
 
     /** Gives up, with the outcome unknown. Only for a caller to whom it no longer matters whether the write lands. */
@@ -63,16 +73,23 @@ public final class ConditionalWrite implements Scheduler.Timer {
         step.cancel();
     }
 
-    private void send() {
+    private ConditionalWrite send() {
         reading = false;
+        LocalTick began = context.now();
+        int copiesBefore = copies;
         step = HedgedRetry.<PutResult>write(
                 context,
                 Backoff.usual(context),
                 attempt -> {
-                    copies++;
-                    context.bucket().put(write, attempt);
+                    if (resendFor != null && copies > copiesBefore && context.elapsed(began, resendFor)) {
+                        readBack(Duration.ZERO);
+                    } else {
+                        copies++;
+                        context.bucket().put(write, attempt);
+                    }
                 },
                 this::answered);
+        return this;
     }
 
     private void answered(PutResult result) {
@@ -82,18 +99,22 @@ public final class ConditionalWrite implements Scheduler.Timer {
         if (result instanceof PutResult.Applied(ETag tag, StoreTime now)) {
             settle(new Landed(tag, now));
         } else if (!reading) {
-            reading = true;
-            step.cancel();
-            step = RetriedReads.object(context, write.key(), this::readBack);
+            readBack(AFTER_ODD_REFUSAL);
         }
     }
 
-    private void readBack(GetResult.@Nullable Found current) {
+    private void readBack(Duration beforeResend) {
+        reading = true;
+        step.cancel();
+        step = RetriedReads.object(context, write.key(), current -> judge(current, beforeResend));
+    }
+
+    private void judge(GetResult.@Nullable Found current, Duration beforeResend) {
         if (current != null && Arrays.equals(current.body(), write.body())) {
             context.report(Event.WRITE_RECOGNISED, "a refused write to " + write.key() + " had landed earlier");
             settle(new Landed(current.tag(), current.now()));
         } else if (Objects.equals(current == null ? null : current.tag(), write.replaces())) {
-            step = context.after(AFTER_ODD_REFUSAL, this::send); // The condition holds, so a copy could still land.
+            step = context.after(beforeResend, this::send); // The condition holds, so a copy could still land.
         } else {
             settle(new Lost(current, copies > 1));
         }

@@ -13,7 +13,7 @@ public final class CatalogDamage extends RuntimeException {
         this.wentBack = wentBack;
     }
 
-    /** If not, one object could not be read, and may yet turn out to be intact. */
+    /** If not, one object could not be read and may yet turn out to be intact, or a recovery has answered it. */
     boolean wentBack() {
         return wentBack;
     }

@@ -1,8 +1,11 @@
 package lamplighter.protocol.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.calls.Futures;
@@ -28,6 +31,7 @@ public final class CatalogFollower {
 
     private final Context context;
     private final Runnable changed;
+    private final Consumer<String> rolledBack;
     private final CatalogReader reader;
 
     private volatile @Nullable LiveRows live;
@@ -46,7 +50,13 @@ public final class CatalogFollower {
 
     /** {@code changed} runs after each new version, and when damage is found. */
     public CatalogFollower(Context context, Runnable changed) {
+        this(context, changed, _ -> {});
+    }
+
+    /** @param rolledBack is given the proof whenever the catalog is known to have gone back since the last recovery */
+    public CatalogFollower(Context context, Runnable changed, Consumer<String> rolledBack) {
         this.context = context;
+        this.rolledBack = rolledBack;
         this.changed = changed;
         this.reader = new CatalogReader(context);
     }
@@ -71,6 +81,13 @@ public final class CatalogFollower {
             context.scheduler().execute(() -> {
                 boolean changes = failure == null ? news : noteDamage(failure);
                 floorReadUnder = floorBefore;
+                // A read that began before a recovery ended may have found the damage that it has mended.
+                if (failure != null
+                        && floorBefore == floor
+                        && Futures.cause(failure) instanceof CatalogDamage found
+                        && found.wentBack()) {
+                    rolledBack.accept(requireNonNull(found.getMessage()));
+                }
                 finish(changes);
             });
         });

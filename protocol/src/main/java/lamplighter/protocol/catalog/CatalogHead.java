@@ -5,6 +5,8 @@ import static java.util.Comparator.comparingInt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +71,27 @@ public record CatalogHead(
     /** False if the bucket has gone back since the earlier head, whether or not it has been written to again. */
     boolean mayFollow(CatalogHead earlier) {
         long ahead = version - earlier.version;
-        return ahead >= 0
-                && (ahead >= writes.size()
-                        || writes.get(writes.size() - 1 - (int) ahead).equals(earlier.writes.getLast()));
+        if (ahead < writes.size()) {
+            return ahead >= 0 && writes.get(writes.size() - 1 - (int) ahead).equals(earlier.writes.getLast());
+        }
+        return recovered > earlier.recovered || (recovered == earlier.recovered && agreesWith(earlier));
+    }
+
+    /** Whether each page and logged row of that head is still here or was replaced after it, and no other is as old. */
+    private boolean agreesWith(CatalogHead earlier) {
+        var logged = new TreeMap<Row, Row>(Row.BY_KEY);
+        log.forEach(row -> logged.put(row, row));
+        Set<Row> loggedBefore = Set.copyOf(earlier.log);
+        return earlier.pages.stream().allMatch(page -> page(page.number()) != null)
+                && pages.stream()
+                        .allMatch(page -> page.version() > earlier.version || page.equals(earlier.page(page.number())))
+                && log.stream()
+                        .filter(row -> row.version() > earlier.since && row.version() <= earlier.version)
+                        .allMatch(loggedBefore::contains)
+                && earlier.log.stream().filter(row -> row.version() > since).allMatch(row -> {
+                    Row now = logged.get(row);
+                    return now != null && (now.equals(row) || now.version() > earlier.version);
+                });
     }
 
     List<String> writesWith(String write) {

@@ -116,7 +116,7 @@ public final class CatalogReader {
             throw new CatalogDamage(
                     "the catalog went back from version %d to another history, now at version %d"
                             .formatted(known.head().version(), head.version()),
-                    true);
+                    head.recovered() <= known.head().recovered());
         }
         var catalog = new Catalog(head, found.tag(), Map.of());
         if (newest == null || head.version() > newest.head().version()) {

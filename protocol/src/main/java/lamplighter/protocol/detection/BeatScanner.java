@@ -25,6 +25,9 @@ public final class BeatScanner {
     /** For the first warden. The others get less by their rank, so that all of them together make a few times as many. */
     private static final int MOST_CALLS = 256;
 
+    /** Where {@code If-Match} creates a missing key, a later copy could bring back a beat that has been collected. */
+    private static final Duration RESEND_FOR = Duration.ofSeconds(2);
+
     private final Context context;
     private final RosterFollower follower;
     private final BeatTable table;
@@ -98,7 +101,7 @@ public final class BeatScanner {
         }
         long epoch = follower.roster().epoch();
         Write write = next.replacing(requireNonNull(observed.read).tag());
-        ConditionalWrite.start(context, write, outcome -> {
+        ConditionalWrite.rechecking(context, write, RESEND_FOR, outcome -> {
             switch (outcome) {
                 case ConditionalWrite.Landed(ETag tag, StoreTime at) -> {
                     record(observed, new GetResult.Found(write.body(), tag, at, at), epoch);

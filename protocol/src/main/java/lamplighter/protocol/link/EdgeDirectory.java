@@ -15,6 +15,7 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.roster.DamageReport;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class EdgeDirectory {
      *
      * @param seen when each name was last known to be running; see {@link EdgeRegistration}
      * @param reports by the edge's name; see {@link ReachReports}
+     * @param damage an edge's proof that the bucket went backwards, for a box to halt the roster on
      */
     public record Listing(
             String write,
@@ -45,19 +47,28 @@ public final class EdgeDirectory {
             Map<String, StoreTime> seen,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-            Map<String, ReachReports.Report> reports) {
-        private static final Listing NONE = new Listing("", List.of(), Map.of(), Map.of());
+            Map<String, ReachReports.Report> reports,
+
+            @Nullable DamageReport damage) {
+        private static final Listing NONE = new Listing("", List.of(), Map.of(), Map.of(), null);
 
         public Listing {
             requireNonNull(edges);
         }
 
         public Listing withReports(Map<String, ReachReports.Report> others) {
-            return new Listing(write, edges, seen, others);
+            return new Listing(write, edges, seen, others, damage);
         }
 
-        public Write replacing(GetResult.Found found, String newWrite) {
-            return new Write(KEY, found.tag(), Json.encode(new Listing(newWrite, edges, seen, reports)));
+        public Listing withDamage(DamageReport report) {
+            return new Listing(write, edges, seen, reports, report);
+        }
+
+        public Write replacing(GetResult.@Nullable Found found, String newWrite) {
+            return new Write(
+                    KEY,
+                    found == null ? null : found.tag(),
+                    Json.encode(new Listing(newWrite, edges, seen, reports, damage)));
         }
 
         public static Listing in(GetResult.@Nullable Found found) {
@@ -70,14 +81,32 @@ public final class EdgeDirectory {
     private record Question(String key, Consumer<Boolean> verdict) {}
 
     private final Context context;
+    private final Consumer<DamageReport> reported;
     private List<EdgeProfile> known = List.of();
     private List<Question> waiting = new ArrayList<>();
     private LocalTick readAt = LocalTick.LONG_AGO;
     private LocalTick paidUntil = LocalTick.LONG_AGO;
     private boolean reading;
 
-    public EdgeDirectory(Context context) {
+    /** @param reported is given any report of damage that a read finds, before that read admits an edge */
+    public EdgeDirectory(Context context, Consumer<DamageReport> reported) {
         this.context = context;
+        this.reported = reported;
+    }
+
+    /** One attempt, for a caller that repeats it. */
+    public void lookForReport() {
+        context.bucket().get(KEY, null, result -> {
+            if (result instanceof GetResult.Found found) {
+                passOnReport(Listing.in(found));
+            }
+        });
+    }
+
+    private void passOnReport(Listing listing) {
+        if (listing.damage() != null) {
+            reported.accept(listing.damage());
+        }
     }
 
     /** Whether the key is an edge's: at once if it is known, otherwise after a fresh read. */
@@ -105,7 +134,9 @@ public final class EdgeDirectory {
             readAt = context.now();
             paidUntil = paidUntil.orLater(readAt).plus(READ_GAP);
             RetriedReads.object(context, KEY, found -> {
-                known = Listing.in(found).edges();
+                Listing listing = Listing.in(found);
+                passOnReport(listing);
+                known = listing.edges();
                 reading = false;
                 // Edges reach a new box together. Only a "no" needs a read that began after the question.
                 waiting.stream().filter(late -> knows(late.key())).forEach(asked::add);

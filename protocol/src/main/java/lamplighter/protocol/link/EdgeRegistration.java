@@ -55,10 +55,10 @@ public final class EdgeRegistration {
 
     private Optional<Write> over(GetResult.@Nullable Found found) {
         full = false;
-        if (found == null) {
-            return Optional.of(new Write(EdgeDirectory.KEY, null, encode(List.of(edge), Map.of(), Map.of())));
-        }
         Listing stored = Listing.in(found);
+        if (found == null) {
+            return Optional.of(new Write(EdgeDirectory.KEY, null, encode(List.of(edge), Map.of(), stored)));
+        }
         StoreTime now = found.now();
         var edges = new ArrayList<>(stored.edges());
         if (!edges.contains(edge)) {
@@ -71,8 +71,7 @@ public final class EdgeRegistration {
         } else if (edges.size() < DATED_FROM || isDatedWithin(REDATE_AFTER, edge, stored, now)) {
             return Optional.empty();
         }
-        return Optional.of(
-                new Write(EdgeDirectory.KEY, found.tag(), encode(edges, dates(edges, stored, now), stored.reports())));
+        return Optional.of(new Write(EdgeDirectory.KEY, found.tag(), encode(edges, dates(edges, stored, now), stored)));
     }
 
     private static boolean dropOneStale(List<EdgeProfile> edges, Listing stored, StoreTime now) {
@@ -106,8 +105,7 @@ public final class EdgeRegistration {
         return date != null && now.since(date).abs().compareTo(age) < 0;
     }
 
-    private byte[] encode(
-            List<EdgeProfile> edges, Map<String, StoreTime> dates, Map<String, ReachReports.Report> reports) {
-        return Json.encode(new Listing(context.uniqueId(), edges, dates, reports));
+    private byte[] encode(List<EdgeProfile> edges, Map<String, StoreTime> dates, Listing stored) {
+        return Json.encode(new Listing(context.uniqueId(), edges, dates, stored.reports(), stored.damage()));
     }
 }

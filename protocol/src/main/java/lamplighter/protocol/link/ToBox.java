@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Hint.class),
     @JsonSubTypes.Type(ToBox.Vouch.class),
     @JsonSubTypes.Type(ToBox.Silent.class),
-    @JsonSubTypes.Type(ToBox.Withdrawal.class)
+    @JsonSubTypes.Type(ToBox.Withdrawal.class),
+    @JsonSubTypes.Type(ToBox.CatalogQuery.class)
 })
 public sealed interface ToBox {
     /** Opens every link. {@code edge} names one run of an edge; a box that is another incarnation hangs up. */
@@ -43,6 +44,9 @@ public sealed interface ToBox {
      * @param blamed whether the {@link ReachReports}, as this edge last read them, blame the box
      */
     record Reach(boolean works, boolean blamed) {}
+
+    /** From an edge that cannot read the bucket: asks the box to read the catalog's version, and put it in its word. */
+    record CatalogQuery() implements ToBox {}
 
     /** A witness's answer to a {@link ToEdge.VouchRequest}. */
     record Vouch(long term, long serial) implements ToBox {}

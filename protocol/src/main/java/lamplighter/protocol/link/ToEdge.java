@@ -3,6 +3,7 @@ package lamplighter.protocol.link;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import lamplighter.protocol.roster.DamageReport;
 import org.jspecify.annotations.Nullable;
 
 /** What a box says to an edge. */
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToEdge.Word.class),
     @JsonSubTypes.Type(ToEdge.Ping.class),
     @JsonSubTypes.Type(ToEdge.VouchRequest.class),
-    @JsonSubTypes.Type(ToEdge.Revocation.class)
+    @JsonSubTypes.Type(ToEdge.Revocation.class),
+    @JsonSubTypes.Type(ToEdge.Damage.class)
 })
 public sealed interface ToEdge {
     /**
@@ -22,7 +24,7 @@ public sealed interface ToEdge {
      *     counts this from when it sent the hint, so a slow link buys no time.
      * @param epoch its roster's epoch
      * @param bucketAgeMillis how long ago the bucket last answered it
-     * @param catalog the newest version of the catalog that any edge has told it of
+     * @param catalog the newest version of the catalog that any edge has told it of, or that it has read for one
      */
     record Word(
             long hint,
@@ -49,4 +51,7 @@ public sealed interface ToEdge {
 
     /** From a warden: asks the edge to withdraw from a term of another box, which would otherwise ride on. */
     record Revocation(String box, String incarnation, long term) implements ToEdge {}
+
+    /** The box has found that the bucket went backwards, and is about to hang up. */
+    record Damage(DamageReport report) implements ToEdge {}
 }

@@ -43,6 +43,9 @@ public final class BeatWriter {
         /** No beat of this incarnation can land any more. */
         void stopped(String cause);
 
+        /** Whether the store may let {@code If-Match} create a missing key. */
+        boolean ifMatchMayCreate();
+
         /** The bucket holds an older beat than one that it acknowledged. */
         void wentBack(String evidence);
     }
@@ -189,9 +192,12 @@ public final class BeatWriter {
     }
 
     private void found(Beat beat, ETag foundTag) {
+        // A warden's late verdict on an old version can make a collected beat again, so that one proves nothing.
+        boolean mayBeStray =
+                superseded.contains(beat.sequence()) || (beat.verdict() != null && body.ifMatchMayCreate());
         if (!beat.incarnation().equals(incarnation)) {
             body.stopped("its name has passed to incarnation " + beat.incarnation());
-        } else if (beat.sequence() < acknowledgedSequence && !superseded.contains(beat.sequence())) {
+        } else if (beat.sequence() < acknowledgedSequence && !mayBeStray) {
             body.wentBack("the beat of %s went back from number %d to %d"
                     .formatted(box, acknowledgedSequence, beat.sequence()));
         } else if (beat.verdict() != null) {

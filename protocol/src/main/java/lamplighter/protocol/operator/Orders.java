@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -130,12 +131,13 @@ public final class Orders {
                 Progress.NONE,
                 slot -> slots.read(slot).thenAccept(stored -> {
                     Binding binding = stored.binding();
+                    Binding.Order order = requireNonNull(waiting.get(slot));
                     Owner owner = binding.owner();
+                    // A binding that was lost, and written back by its owner, may lack the order.
+                    boolean leftToNextClaim = (owner == null || roster.knowsStopped(owner)) && holds(order, binding);
                     // A box that rides out an outage, cut off with its witnesses, hears of no order.
                     if (binding.awaits().stream().allMatch(roster::knowsStopped)
-                            && (owner == null
-                                    || roster.knowsStopped(owner)
-                                    || isCarriedOut(requireNonNull(waiting.get(slot)), binding))) {
+                            && (leftToNextClaim || isCarriedOut(order, binding))) {
                         waiting.remove(slot);
                     }
                 }));
@@ -170,6 +172,16 @@ public final class Orders {
             return tryPlace(stored, order)
                     .thenCompose(landed -> landed ? completedFuture(binding) : place(slot, order));
         });
+    }
+
+    /** Whether the next claim will carry the order out. */
+    private static boolean holds(Binding.Order order, Binding binding) {
+        Binding.Order held = requireNonNullElse(binding.order(), new Binding.Order(0, 0, new TreeMap<>()));
+        return Math.max(binding.generation(), held.floor()) >= order.floor()
+                && Math.max(binding.catalog(), held.catalog()) >= order.catalog()
+                && order.purge().keySet().stream()
+                        .allMatch(app -> held.purge().containsKey(app)
+                                || !binding.states().containsKey(app));
     }
 
     private static boolean isCarriedOut(Binding.Order order, Binding binding) {

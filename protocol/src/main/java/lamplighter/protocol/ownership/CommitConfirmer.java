@@ -28,6 +28,10 @@ final class CommitConfirmer {
         this.follower = follower;
     }
 
+    boolean ifMatchMayCreate() {
+        return ifMatchMayCreate;
+    }
+
     /** Runs the task at once, or after a read of the roster. If that shows damage or a recovery, the holding is over first. */
     void check(ConditionalWrite.Landed landed, Runnable then) {
         if (ifMatchMayCreate || follower.mayHaveMissedRecovery(landed.now())) {

@@ -96,6 +96,8 @@ final class Handover {
         if (reason == null) {
             hasTurn = false;
             cancelWait();
+        } else if (!ownership.mayClose()) {
+            cancelWait();
         } else if (quiet || !ownership.apps().isBusy(holding.slot())) {
             if (ownership.writeProbe().passes(holding)) {
                 wait++;

@@ -1,5 +1,6 @@
 package lamplighter.protocol.ownership;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * Nothing leads back from RELEASING, so a generation whose release was sent is never served again. One call is under way at a
  * time, each write conditional on the last, so an earlier commit never lands after a later one.
+ *
+ * <p>Only the owner changes the states within its generation, and only its release or its departure ends that generation. A
+ * binding that says otherwise went backwards, whatever has been written on top of it since (rule 3).
  */
 public final class Holding implements Tenure {
     private enum Phase {
@@ -64,7 +68,9 @@ public final class Holding implements Tenure {
     private long readUnderEpoch;
     private String reason = "";
     private boolean calling;
+    private boolean releaseMayHaveLanded;
     private @Nullable Job awaitedTurn;
+    private LocalTick stoppedAt = LocalTick.LONG_AGO;
     private LocalTick savedAt = LocalTick.LONG_AGO;
     private Scheduler.Timer pause = Scheduler.Timer.NONE;
 
@@ -202,6 +208,24 @@ public final class Holding implements Tenure {
         }
     }
 
+    /** Whether its apps stopped that long ago, and it is still not released. */
+    boolean isDarkFor(Duration span) {
+        return (phase == Phase.STOPPED || phase == Phase.RELEASING) && context.elapsed(stoppedAt, span);
+    }
+
+    /** Reads the binding again if it seems to have changed. The first look is only a hint, so it holds up no commit. */
+    void checkBinding() {
+        ETag known = tag;
+        if (!calling && !binding.states().isEmpty()) {
+            context.bucket().get(Binding.key(slot()), known, result -> {
+                boolean differs = result instanceof GetResult.Found || result instanceof GetResult.Missing;
+                if (differs && !calling && known.equals(tag) && phase != Phase.OVER) {
+                    reread();
+                }
+            });
+        }
+    }
+
     /** The incarnation has ended, and kills the apps itself. */
     void abandon() {
         phase = Phase.OVER;
@@ -224,6 +248,7 @@ public final class Holding implements Tenure {
                         () -> context.scheduler().execute(() -> {
                             if (phase == Phase.RETIRING) {
                                 phase = Phase.STOPPED;
+                                stoppedAt = context.now();
                                 handover.backOutIfStalled(() -> phase == Phase.STOPPED, this::reopen);
                                 proceed();
                             }
@@ -310,9 +335,7 @@ public final class Holding implements Tenure {
                 case ConditionalWrite.Landed landed -> confirm(next, landed);
                 case ConditionalWrite.Lost lost -> {
                     GetResult.Found found = lost.current();
-                    Binding amended = found == null
-                            ? null
-                            : Binding.decode(slot(), found.body()).orElse(null);
+                    Binding amended = SlotReads.decode(slot(), found);
                     if (found != null && amended != null && amended.carriesOn(next)) {
                         confirm(amended, new ConditionalWrite.Landed(found.tag(), found.now()));
                         return;
@@ -355,7 +378,10 @@ public final class Holding implements Tenure {
                     ownership.reads().wrote(next);
                     released();
                 }
-                case ConditionalWrite.Lost lost -> found(lost.current());
+                case ConditionalWrite.Lost lost -> {
+                    releaseMayHaveLanded = lost.mayHaveLanded();
+                    found(lost.current());
+                }
             }
         });
     }
@@ -366,20 +392,56 @@ public final class Holding implements Tenure {
         ownership.over(this);
     }
 
+    private void adopt(Binding stored, ETag storedTag) {
+        binding = stored;
+        tag = storedTag;
+        calling = false;
+        proceed();
+    }
+
+    /**
+     * The binding was lost while this box was a member and had not released it, so nobody has a later state. The empty
+     * order hands the slot over, which also carries out any restart that was asked for in a lost write.
+     */
+    private void writeBack(GetResult.@Nullable Found found) {
+        Binding next = binding.ordering(new Binding.Order(0, 0, new TreeMap<>()), context.uniqueId());
+        ConditionalWrite.start(context, next.replacing(found == null ? null : found.tag()), outcome -> {
+            switch (outcome) {
+                case ConditionalWrite.Landed landed -> {
+                    context.report(
+                            Event.SLOT_RESTORED, SlotReads.lossOf(slot(), found) + "; its owner has written it back");
+                    ownership.reads().wrote(next);
+                    adopt(next, landed.tag());
+                }
+                case ConditionalWrite.Lost lost -> found(lost.current());
+            }
+        });
+    }
+
     /** Someone else has written the binding: an operator, whose change is taken up, or a new owner. */
     private void found(GetResult.@Nullable Found found) {
+        if (!releaseMayHaveLanded && SlotReads.decode(slot(), found) == null) {
+            ownership.afterRosterRead(() -> writeBack(found));
+            return;
+        }
         Binding current = ownership.reads().check(slot(), found);
         if (found != null
                 && current != null
                 && ownership.self().equals(current.owner())
                 && current.generation() == generation()) {
-            binding = current;
-            tag = found.tag();
-            calling = false;
-            proceed();
-        } else if (phase == Phase.RELEASING) {
+            releaseMayHaveLanded = false;
+            if (current.write().equals(binding.write()) || current.carriesOn(binding)) {
+                adopt(current, found.tag());
+            } else {
+                ownership.reads().wentBack(slot(), "to other states than its owner had confirmed");
+            }
+        } else if (phase == Phase.RELEASING && (current == null || releaseMayHaveLanded)) {
             released();
         } else {
+            if (current != null) {
+                ownership.afterRosterRead(
+                        () -> ownership.reads().wentBack(slot(), "and passed to another box while its owner lived"));
+            }
             context.report(
                     Event.FENCED,
                     "slot %d, generation %d, is no longer this box's; killing its apps"

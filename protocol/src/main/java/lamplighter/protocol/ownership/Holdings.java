@@ -3,10 +3,12 @@ package lamplighter.protocol.ownership;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -43,6 +45,9 @@ public final class Holdings {
     /** The owner reads the roster and writes the release, and some calls are slow. */
     private static final int RELEASE_IN_CALLS = 4;
 
+    /** How often an heir looks whether the owner of a lost binding has written it back. */
+    private static final Duration LOST_RETRY = Duration.ofSeconds(10);
+
     private static final int MOST_BUSY_LISTED = 128;
 
     private final Context context;
@@ -60,17 +65,23 @@ public final class Holdings {
     private final WriteProbe writeProbe;
     private final OwnershipContext ownership = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
-    private final ConcurrentMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
+    private final Set<Integer> awaitingRetry = new HashSet<>();
     private Roster reconciled;
     private boolean emptying;
+    private boolean wasStuck;
 
-    /** @param known the roster that the box knew before the one that admitted it */
+    /**
+     * @param known the roster that the box knew before the one that admitted it
+     * @param seen what the box has seen of each binding, which this keeps up to date
+     */
     public Holdings(
             Context context,
             Scheduler agentsThread,
             Owner self,
             RosterFollower follower,
             Roster known,
+            Map<Integer, SeenBinding> seen,
             Apps apps,
             Host host) {
         this.context = context;
@@ -82,11 +93,12 @@ public final class Holdings {
         reconciled = known;
         budget = new Budget(context, () -> follower.roster().timings(), host::leaseRunning);
         openSlots = new OpenSlots(context, this::claimIfOpen);
-        reads = new SlotReads(context, follower);
+        reads = new SlotReads(context, follower, seen);
         commitConfirmer = new CommitConfirmer(budget.as(Priority.COMMIT), follower);
         preparation = new Preparation(context, apps);
         heirRequests = new HeirRequests(context, follower);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
+        var _ = new BindingChecks(ownership, held);
     }
 
     /** Any thread may ask. */
@@ -120,6 +132,11 @@ public final class Holdings {
     /** Whether the bucket has long been giving no answer about a slot. */
     public boolean isStuck() {
         return claims.values().stream().anyMatch(claim -> claim.isCallingFor(STUCK));
+    }
+
+    /** Whether a slot has been closed for that long, waiting only for the bucket to take its last writes. */
+    public boolean cannotReleaseFor(Duration span) {
+        return held.values().stream().anyMatch(holding -> holding.isDarkFor(span));
     }
 
     public Beat.Load load() {
@@ -209,8 +226,18 @@ public final class Holdings {
         held.values().forEach(Holding::proceed);
     }
 
+    /** False once the store is known to refuse {@code If-Match} on a missing key. The first commit finds that out. */
+    public boolean ifMatchMayCreate() {
+        return commitConfirmer.ifMatchMayCreate();
+    }
+
     public void beatLanded() {
         writeProbe.beatLanded();
+        boolean stuck = isStuck();
+        if (wasStuck && !stuck) {
+            held.values().forEach(holding -> context.scheduler().execute(holding::proceed));
+        }
+        wasStuck = stuck;
     }
 
     public void wanted(int slot) {
@@ -266,18 +293,28 @@ public final class Holdings {
         if (ownership.shouldHold(slot)
                 && !held.containsKey(slot)
                 && !claims.containsKey(slot)
-                && !reads.isDamaged(slot)) {
+                && !awaitingRetry.contains(slot)) {
             var claim = new Claim(ownership, slot, holding -> {
                 claims.remove(slot);
                 if (holding != null) {
                     held.put(slot, holding);
                     review(holding);
+                } else if (reads.isLost(slot)) {
+                    retryLater(slot);
                 }
                 host.changed(slot);
             });
             claims.put(slot, claim);
             start.accept(claim);
         }
+    }
+
+    private void retryLater(int slot) {
+        awaitingRetry.add(slot);
+        context.after(LOST_RETRY, () -> {
+            awaitingRetry.remove(slot);
+            claimIfDue(slot, Claim::queue);
+        });
     }
 
     private final class Shared implements OwnershipContext {
@@ -353,6 +390,11 @@ public final class Holdings {
                     && (roster.heirNumber(slot) == self.number()
                             || roster.standbyNumber(slot) == self.number()
                             || (roster.isOpenToAll(slot) && !isLeaving(roster)));
+        }
+
+        @Override
+        public boolean mayClose() {
+            return emptying || !wasStuck;
         }
 
         @Override

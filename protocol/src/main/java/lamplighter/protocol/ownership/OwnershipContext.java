@@ -40,11 +40,19 @@ interface OwnershipContext {
     /** Whether this box is the slot's heir or may stand in for it, and is taking slots. */
     boolean shouldHold(int slot);
 
+    /** False while a claim hangs: a release would most likely hang too, and an open slot at least serves. */
+    boolean mayClose();
+
     /** The holding has stopped admitting requests, or admits them again. */
     void admissionChanged(Holding holding);
 
     /** The holding's apps have stopped, and the slot is no longer this box's. */
     void over(Holding holding);
+
+    /** Runs the task after a new read of the roster, unless that ends the incarnation: it shows damage, or has dropped the box. */
+    default void afterRosterRead(Runnable task) {
+        follower().refresh(() -> context().scheduler().execute(task));
+    }
 
     default Roster roster() {
         return follower().roster();

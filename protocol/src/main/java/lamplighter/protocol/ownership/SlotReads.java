@@ -1,57 +1,80 @@
 package lamplighter.protocol.ownership;
 
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
-/** Rule 3 for bindings: one that is gone or corrupt darkens its slot, and one that went backwards halts the fleet. */
+/**
+ * Rule 3 for bindings: one that went backwards halts the fleet, and one that is gone or corrupt darkens its slot, unless
+ * its owner writes it back.
+ */
 final class SlotReads {
+    /** An owner dates its release by its last read of the roster. */
+    private static final Duration DATING_ERROR = Duration.ofSeconds(5);
+
     private final Context context;
     private final RosterFollower follower;
-    private final Map<Integer, Long> highestSequence = new HashMap<>();
-    private final Set<Integer> damaged = new HashSet<>();
+    private final Map<Integer, SeenBinding> seen;
+    private final Map<Integer, StoreTime> lostAt = new HashMap<>();
 
-    SlotReads(Context context, RosterFollower follower) {
+    /** @param seen the newest version of each binding that this box has seen since the last recovery */
+    SlotReads(Context context, RosterFollower follower, Map<Integer, SeenBinding> seen) {
         this.context = context;
         this.follower = follower;
+        this.seen = seen;
     }
 
-    boolean isDamaged(int slot) {
-        return damaged.contains(slot);
+    static @Nullable Binding decode(int slot, GetResult.@Nullable Found found) {
+        return found == null ? null : Binding.decode(slot, found.body()).orElse(null);
+    }
+
+    static String lossOf(int slot, GetResult.@Nullable Found found) {
+        return Binding.key(slot) + (found == null ? " is missing" : " is corrupt");
+    }
+
+    boolean isLost(int slot) {
+        return lostAt.containsKey(slot);
     }
 
     void wrote(Binding binding) {
-        highestSequence.put(binding.slot(), binding.sequence());
+        seen.put(binding.slot(), SeenBinding.of(binding));
     }
 
     /** The binding, or null if it cannot be trusted. A slot has one call under way at a time, so reads come in order. */
     @Nullable
     Binding check(int slot, GetResult.@Nullable Found found) {
-        Binding binding =
-                found == null ? null : Binding.decode(slot, found.body()).orElse(null);
-        long highest = highestSequence.getOrDefault(slot, 0L);
+        Binding binding = decode(slot, found);
         if (binding == null) {
-            damaged.add(slot);
-            context.report(
-                    Event.SLOT_DAMAGED,
-                    "%s is %s, so its hostnames are not served; run 'lamplighter recover'"
-                            .formatted(Binding.key(slot), found == null ? "missing" : "corrupt"));
-            follower.poll();
-            return null;
-        } else if (binding.sequence() < highest) {
-            damaged.add(slot);
-            context.scheduler()
-                    .execute(() -> follower.distrust("%s went back from write %d to %d"
-                            .formatted(Binding.key(slot), highest, binding.sequence())));
+            if (lostAt.putIfAbsent(slot, follower.storeNow()) == null) {
+                context.report(
+                        Event.SLOT_DAMAGED,
+                        lossOf(slot, found) + ", so its hostnames are not served; run 'lamplighter recover'");
+                follower.poll();
+            }
             return null;
         }
+        SeenBinding known = seen.get(slot);
+        String how = known == null ? null : known.beliedBy(SeenBinding.of(binding));
+        StoreTime lost = lostAt.get(slot);
+        if (how != null) {
+            wentBack(slot, how);
+            return null;
+        } else if (lost != null && lost.since(binding.since()).compareTo(DATING_ERROR) > 0) {
+            return null; // It may be an old copy. An owner that writes its own back then releases it.
+        }
+        lostAt.remove(slot);
         wrote(binding);
         return binding;
+    }
+
+    /** Halts the fleet, once the caller has finished its step. */
+    void wentBack(int slot, String how) {
+        context.scheduler().execute(() -> follower.distrust(Binding.key(slot) + " went back " + how));
     }
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * A node's copy of the roster, and the one way to change it: a conditional write on the version last seen.
  *
  * <p>It enforces rule 3 for the roster. One that is gone, corrupt, another cluster's, or older than what was known
- * before the read began is {@linkplain #damage damage}, and stays so until {@code recover} has raised the floor.
+ * before the read began is {@linkplain #damage damage}, and stays so until {@code recover} has raised the floor. So is
+ * any other proof that the bucket went backwards, this node's or another's. Either way it halts the fleet.
  */
 public final class RosterFollower {
     private static final String REMEDY = "; run 'lamplighter recover'";
@@ -31,6 +32,7 @@ public final class RosterFollower {
     private final Runnable changed;
     private final RosterReader reader;
     private final ReadQueue reads;
+    private final HaltWriter halting;
     private final RevisionClock revisionClock = new RevisionClock();
 
     private volatile Roster roster = Roster.EMPTY;
@@ -38,7 +40,9 @@ public final class RosterFollower {
     private @Nullable RosterHead head;
     private @Nullable ETag tag;
 
-    private boolean haltSent;
+    private @Nullable DamageReport report;
+    private RosterHead.@Nullable Position remembered;
+    private @Nullable DamageReport rememberedReport;
 
     private StoreTime storeNow = new StoreTime(0);
     private StoreTime lastRead = new StoreTime(0);
@@ -54,6 +58,13 @@ public final class RosterFollower {
         this.changed = changed;
         reader = new RosterReader(context, this::roster);
         reads = new ReadQueue(context, this::readHead);
+        halting = new HaltWriter(context, () -> refresh(() -> {}));
+    }
+
+    /** Before the first read: what this node knew when it last ran. It counts for nothing in another cluster. */
+    public void remember(RosterHead.Position position, @Nullable DamageReport found) {
+        remembered = position;
+        rememberedReport = found;
     }
 
     /** The newest roster seen, {@link Roster#EMPTY} before the first. Any thread may ask. */
@@ -64,6 +75,16 @@ public final class RosterFollower {
     /** Why nothing may be served, and what to do: this node found damage, or the roster says that another did. Any thread may ask. */
     public @Nullable String damage() {
         return damage != null ? damage : roster.halt();
+    }
+
+    /** Why this node distrusts the bucket, for other nodes. Null if it only obeys a halt. */
+    public @Nullable DamageReport report() {
+        return report;
+    }
+
+    /** Whether it distrusts the bucket, and has yet to see that the roster admits nobody. */
+    public boolean owesHalt() {
+        return halting.isOwed();
     }
 
     public @Nullable RosterHead head() {
@@ -162,13 +183,26 @@ public final class RosterFollower {
 
     /** Stops trusting the bucket, on evidence that it has gone backwards, and halts the fleet through the roster. */
     public void distrust(String reason) {
-        if (damage == null) {
-            damage = reason + REMEDY;
-            tag = null;
-            context.report(Event.DAMAGE_FOUND, damage);
-            changed.run();
-            poll();
+        if (head != null) {
+            heed(head.position().betrayed(reason + REMEDY));
         }
+    }
+
+    /** As {@link #distrust}, on another node's evidence, unless a recovery has answered that. */
+    public void heed(DamageReport evidence) {
+        if (head != null && report == null && evidence.concerns(head)) {
+            noteDamage(evidence);
+            changed.run();
+        }
+    }
+
+    private void noteDamage(DamageReport evidence) {
+        report = evidence;
+        damage = evidence.reason();
+        tag = null;
+        halting.owe();
+        context.report(Event.DAMAGE_FOUND, damage);
+        refresh(() -> {}); // A read under way may be a conditional one, and the halt needs the whole head.
     }
 
     private void readHead() {
@@ -186,7 +220,12 @@ public final class RosterFollower {
                     revisionClock.read(requireNonNull(known), began, context.now(), now);
                     finish();
                 }
-                case RosterReader.Damaged(String reason) -> unusable(reason);
+                case RosterReader.Damaged(String reason) -> {
+                    if (report != null) {
+                        halting.forget();
+                    }
+                    unusable(reason);
+                }
                 case RosterReader.NoCluster(String objection) -> {
                     refuseToStart(objection);
                     finish();
@@ -196,16 +235,15 @@ public final class RosterFollower {
     }
 
     private void received(RosterHead read, GetResult.Found found, long knownRevision) {
-        if (head == null || read.floor() > head.floor()) {
+        if (head == null || isRecovered(read)) {
             catchUp(read, found, Roster.EMPTY);
-        } else if (damage != null) {
-            halt(read, found.tag(), damage);
+        } else if (report != null) {
+            halting.halt(read, found, report);
             finish();
         } else if (!read.cluster().equals(head.cluster())) {
             unusable("the bucket now holds another cluster");
         } else if (read.revision() < knownRevision || !read.mayFollow(head)) {
-            unusable("the roster went back from epoch %d (revision %d) to epoch %d (revision %d)"
-                    .formatted(head.epoch(), head.revision(), read.epoch(), read.revision()));
+            unusable(wentBack(head.position(), read));
         } else if (read.revision() > head.revision()) {
             catchUp(read, found, roster);
         } else {
@@ -213,10 +251,21 @@ public final class RosterFollower {
         }
     }
 
+    private boolean isRecovered(RosterHead read) {
+        return read.floor()
+                > (report != null ? report.floor() : requireNonNull(head).floor());
+    }
+
+    private static String wentBack(RosterHead.Position known, RosterHead read) {
+        return "the roster went back from epoch %d (revision %d) to epoch %d (revision %d)"
+                .formatted(known.epoch(), known.revision(), read.epoch(), read.revision());
+    }
+
     private void catchUp(RosterHead read, GetResult.Found found, Roster known) {
         Roster next = read.advance(known);
         if (next != null) {
-            if (head == null || read.revision() > head.revision() || read.floor() > head.floor()) {
+            // Damage may have been found while the snapshot was read, and a later revision does not undo it.
+            if (head == null || isRecovered(read) || (report == null && read.revision() > head.revision())) {
                 adopt(read, next, found.tag(), found.modified());
             }
             finish();
@@ -232,32 +281,36 @@ public final class RosterFollower {
         if (!progress.equals(mark.mark())) {
             mark = progress.seen(context.now(), storeNow, lastReadBegan);
         }
+        DamageReport evidence = head == null ? rememberedAgainst(read) : null;
         head = read;
         tag = newTag;
+        if (evidence != null) {
+            noteDamage(evidence);
+        }
         roster = next;
-        damage = null;
+        if (evidence == null) {
+            damage = null;
+            report = null;
+            halting.forget();
+        }
         if (news) {
             changed.run();
         }
     }
 
-    /** Nodes that start later cannot see that the bucket went backwards, so the one that saw it tells them. */
-    private void halt(RosterHead read, ETag readTag, String reason) {
-        if (!haltSent && read.steps().stream().noneMatch(step -> step.change().halt() != null)) {
-            haltSent = true;
-            RosterHead halted = read.with(Change.halting(reason), context.uniqueId(), storeNow);
-            ConditionalWrite.start(
-                    context, new Write(RosterHead.KEY, readTag, Json.encode(halted)), _ -> haltSent = false);
+    private @Nullable DamageReport rememberedAgainst(RosterHead first) {
+        if (rememberedReport != null && rememberedReport.concerns(first)) {
+            return rememberedReport;
+        } else if (remembered == null || first.mayFollow(remembered)) {
+            return null;
         }
+        DamageReport evidence = remembered.betrayed(wentBack(remembered, first) + " since this node last ran" + REMEDY);
+        return evidence.concerns(first) ? evidence : null;
     }
 
     private void unusable(String reason) {
         if (head != null) {
-            boolean first = damage == null;
             distrust(reason);
-            if (first) {
-                refresh(() -> {}); // Read it whole, to halt it.
-            }
         } else {
             refuseToStart(reason + REMEDY);
         }

@@ -52,6 +52,28 @@ public record RosterHead(
         }
     }
 
+    /**
+     * Enough of one version to tell whether another comes after it.
+     *
+     * @param epochAt when the change that made its epoch was written, if it still held that change
+     */
+    public record Position(
+            String cluster,
+            long floor,
+            long revision,
+            String write,
+            long epoch,
+            @Nullable StoreTime epochAt) {
+        public Position {
+            requireNonNull(cluster);
+            requireNonNull(write);
+        }
+
+        DamageReport betrayed(String reason) {
+            return new DamageReport(cluster, floor, revision, reason);
+        }
+    }
+
     /** A change, and about when it was written. */
     public record Step(StoreTime at, Change change) {
         public Step {
@@ -103,6 +125,13 @@ public record RosterHead(
                 cluster, floor, revision + 1, writesWith(newWrite), epoch + 1, snapshot, longer, progress);
     }
 
+    /** Its revision is above the reporter's too, since {@code recover} starts above the halted one whatever the store's clock says. */
+    RosterHead halted(DamageReport report, String newWrite, StoreTime now) {
+        RosterHead next = with(Change.halting(report.reason()), newWrite, now);
+        long above = Math.max(revision, report.revision()) + 1;
+        return new RosterHead(cluster, floor, above, next.writes, next.epoch, snapshot, next.steps, progress);
+    }
+
     /** Points at the snapshot, and drops the changes that it covers and that every poller has had time to see. */
     public RosterHead restingOn(Snapshot base, StoreTime now, Duration keep) {
         int dropped = 0;
@@ -123,12 +152,30 @@ public record RosterHead(
 
     /** False if the two cannot be versions of one history: the bucket went back, and was then written again. */
     boolean mayFollow(RosterHead other) {
-        long ahead = revision - other.revision;
-        return ahead < 0
-                ? other.mayFollow(this)
-                : epoch >= other.epoch
-                        && (ahead >= writes.size()
-                                || writes.get(writes.size() - 1 - (int) ahead).equals(other.writes.getLast()));
+        return revision < other.revision ? other.mayFollow(position()) : mayFollow(other.position());
+    }
+
+    /** Whether this is that version, or may be a later one of its history. */
+    boolean mayFollow(Position earlier) {
+        long ahead = revision - earlier.revision;
+        StoreTime epochAt = timeOf(earlier.epoch);
+        return ahead >= 0
+                && (epochAt == null || earlier.epochAt == null || epochAt.equals(earlier.epochAt))
+                && floor >= earlier.floor
+                && epoch >= earlier.epoch
+                && (ahead >= writes.size()
+                        || writes.get(writes.size() - 1 - (int) ahead).equals(earlier.write));
+    }
+
+    public Position position() {
+        return new Position(cluster, floor, revision, writes.getLast(), epoch, timeOf(epoch));
+    }
+
+    private @Nullable StoreTime timeOf(long anEpoch) {
+        long back = epoch - anEpoch;
+        return back < 0 || back >= steps.size()
+                ? null
+                : steps.get(steps.size() - 1 - (int) back).at();
     }
 
     private List<String> writesWith(String write) {

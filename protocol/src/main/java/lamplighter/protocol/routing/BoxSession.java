@@ -13,6 +13,7 @@ import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.LinkListener;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.roster.DamageReport;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -39,6 +40,8 @@ final class BoxSession {
         Optional<ToBox.Vouch> vouch(Member member, ToEdge.VouchRequest request);
 
         Optional<ToBox.Withdrawal> revoke(ToEdge.Revocation revocation);
+
+        void damageReported(DamageReport report);
 
         /** The box has fallen silent. */
         void suspected(BoxSession session);
@@ -320,6 +323,7 @@ final class BoxSession {
                 case ToEdge.VouchRequest request ->
                     listener.vouch(member, request).ifPresent(link::send);
                 case ToEdge.Revocation revocation -> listener.revoke(revocation).ifPresent(link::send);
+                case ToEdge.Damage damage -> listener.damageReported(damage.report());
             }
         }
 

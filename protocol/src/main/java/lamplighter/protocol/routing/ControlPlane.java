@@ -10,6 +10,7 @@ import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.EdgeRegistration;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.roster.DamageReport;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
@@ -55,6 +56,7 @@ public final class ControlPlane {
     private final ReachReporter reach;
     private final Waiters waiters;
     private final EdgeKeyPublisher publisher;
+    private final DamageReporter damageReporter;
     private final Debouncer review;
     private final Router router;
 
@@ -68,7 +70,8 @@ public final class ControlPlane {
         waiters = new Waiters(context, hostname -> router().route(hostname));
         publisher = new EdgeKeyPublisher(context, profile, this::published);
         review = new Debouncer(context, GATHER, waiters::review);
-        catalog = new CatalogFollower(context, review::request);
+        damageReporter = new DamageReporter(context, follower);
+        catalog = new CatalogFollower(context, review::request, follower::distrust);
         staleness = new Staleness(context);
         routes = new Routes(this::routeChanged);
         String run = profile.name() + "/" + context.uniqueId();
@@ -187,6 +190,7 @@ public final class ControlPlane {
     }
 
     private void rosterChanged() {
+        damageReporter.review();
         catalog.noteFloor(roster().floor());
         router.slotsOpen(roster().slots());
         if (follower.damage() != null && roster().halt() == null) {
@@ -227,6 +231,9 @@ public final class ControlPlane {
         @Override
         public void heard(BoxSession session, ToEdge.Word word, boolean first) {
             staleness.heard(word);
+            if (staleness.takesQuery(word)) {
+                session.send(new ToBox.CatalogQuery());
+            }
             routes.learn(session, word, first, context.now());
             follower.reach(word.epoch(), () -> {});
         }
@@ -234,6 +241,11 @@ public final class ControlPlane {
         @Override
         public boolean isBlamed(Member member) {
             return reach.blames(member);
+        }
+
+        @Override
+        public void damageReported(DamageReport report) {
+            follower.heed(report);
         }
 
         @Override

@@ -17,7 +17,7 @@ final class Staleness {
         CURRENT,
         /** The edge is unready, and cannot say that a hostname is unknown. */
         CUT_OFF,
-        /** Another edge has seen a newer catalog, and balancers have had time to take this one out. It serves nothing. */
+        /** A box or another edge has seen a newer catalog, and balancers have had time to take this one out. It serves nothing. */
         OUTDATED
     }
 
@@ -28,7 +28,10 @@ final class Staleness {
     /** Boxes beat more often than this. A longer gap in their answers was an outage, and the count starts again. */
     private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
 
+    private static final Duration QUERY_GAP = Duration.ofSeconds(1);
+
     private final Context context;
+    private LocalTick queriedAt = LocalTick.LONG_AGO;
     private LocalTick boxesAnsweredSince = LocalTick.LONG_AGO;
     private LocalTick boxesAnsweredAt = LocalTick.LONG_AGO;
     private long newestCatalog = -1;
@@ -54,6 +57,16 @@ final class Staleness {
         if (word.catalog() != null) {
             newestCatalog = Math.max(newestCatalog, word.catalog());
         }
+    }
+
+    /** Whether to ask the box that gave this word for the catalog's version. It may be that no edge can read it. */
+    boolean takesQuery(ToEdge.Word word) {
+        boolean due = level == Level.CUT_OFF
+                && context.elapsed(queriedAt, QUERY_GAP)
+                && word.bucketAgeMillis() != null
+                && word.bucketAgeMillis() < LONGEST_GAP.toMillis();
+        queriedAt = due ? context.now() : queriedAt;
+        return due;
     }
 
     /** @param unanswered for how long a read of the roster or the catalog has been under way */

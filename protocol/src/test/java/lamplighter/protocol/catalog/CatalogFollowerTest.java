@@ -98,6 +98,24 @@ class CatalogFollowerTest {
     }
 
     @Test
+    void aReaderThatMissedManyVersionsTellsAnotherHistoryFromItsOwn() {
+        cluster.add("removed.example", null);
+        Runnable restore = world.backUp();
+        var before = new CatalogReader(world.context("before"));
+        world.await(before.head());
+        cluster.remove("removed.example");
+        var after = new CatalogReader(world.context("after"));
+        world.await(after.head());
+
+        restore.run();
+        var unaware = new HostChanges(world.context("unaware"));
+        TestCluster.numbered("a", 40).forEach(one -> world.await(unaware.add(List.of(one), false, Progress.NONE)));
+
+        assertThat(world.await(before.head()).head().hostnames()).isEqualTo(41);
+        assertThatThrownBy(() -> world.await(after.head())).hasMessageContaining("went back");
+    }
+
+    @Test
     void aHeadThatIsGoneIsDamage() {
         CatalogFollower follower = follow();
         world.erase(CatalogHead.KEY);

@@ -1,5 +1,6 @@
 package lamplighter.protocol.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,11 +11,13 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.time.LocalTick;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EdgeDirectoryTest {
     private final TestWorld world = new TestWorld(1);
     private final Context box = world.context("box");
-    private final EdgeDirectory directory = new EdgeDirectory(box);
+    private final EdgeDirectory directory = new EdgeDirectory(box, _ -> {});
 
     private boolean check(String key) {
         var verdict = new CompletableFuture<Boolean>();
@@ -41,6 +44,26 @@ class EdgeDirectoryTest {
         }
         assertThat(reads).hasSize(3);
         assertThat(reads.getLast().since(reads.getFirst())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'write':'w','edges':[null]}",
+                "{'write':'w','edges':[],'reports':{'a':null}}",
+                "{'write':'w','edges':[],'seen':{'a':null}}",
+                "{'write':'w','edges':[],'reports':{'a':{'at':1,'floor':0,'unreached':[null]}}}"
+            })
+    void aDirectoryWithANullEntryIsCorruptAndIsWrittenAnew(String json) {
+        world.store(EdgeDirectory.KEY, json.replace('\'', '"').getBytes(UTF_8));
+        assertThat(check("key-a")).isFalse();
+
+        var published = new CompletableFuture<Boolean>();
+        EdgeRegistration.renew(world.context("a"), new EdgeProfile("a", "p", "key-a"), published::complete);
+        world.await(published);
+
+        assertThat(check("key-a")).isTrue();
+        assertThat(new String(world.body(EdgeDirectory.KEY), UTF_8)).doesNotContain("null");
     }
 
     @Test

@@ -23,6 +23,19 @@ class RosterHeadTest {
     private final Roster atSecond = second.advance(Roster.EMPTY);
 
     @Test
+    void aRivalHistoryIsToldByItsChangesLongAfterItsWritesAreForgotten() {
+        RosterHead own = second;
+        RosterHead rival = first.with(Change.touching(0), "other", new StoreTime(NOON.epochMillis() + 9000));
+        for (int write = 0; write < 40; write++) {
+            own = own.rewritten("own" + write);
+            rival = rival.rewritten("rival" + write);
+        }
+
+        assertThat(own.mayFollow(second)).isTrue();
+        assertThat(rival.mayFollow(second)).isFalse();
+    }
+
+    @Test
     void aReaderThatKeepsUpAndOneThatStartsFromTheSnapshotAgree() {
         var later = new StoreTime(NOON.epochMillis() + 60_000);
         RosterHead third = second.with(leaving(atSecond, atSecond.members()), "w3", later);

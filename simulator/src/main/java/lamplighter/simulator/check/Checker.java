@@ -39,6 +39,8 @@ public abstract class Checker implements History, Observer {
                         new RightBox(fleet, history),
                         new SentOnce(fleet, history),
                         new DamageStopsServing(fleet, history),
+                        new RollbackHalts(fleet, history),
+                        new OwnerKeepsState(fleet, history),
                         new DeathKnownIn45(fleet, history, missedDeadline),
                         new ReboundIn60(fleet, history, missedDeadline))
                 .forEach(Checker::install);

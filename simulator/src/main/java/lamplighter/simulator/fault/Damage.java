@@ -5,9 +5,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Member;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -19,6 +22,12 @@ import lamplighter.simulator.store.StoredObject;
 public enum Damage implements Fault {
     /** It comes back with a disk from some time ago. */
     OLD_DISK,
+    /** The same while every box is stopped. Some lose their {@code --data}, and edges may not write the roster. */
+    OLD_DISK_UNDER_NEW_BOXES,
+    /** One slot forgets its last writes. An operator may then write on top of it, or its owner be told to stop. */
+    BINDING_GOES_BACK,
+    /** The catalog forgets a change, and edges may not write the roster. */
+    CATALOG_GOES_BACK,
     EMPTY_DISK,
     /** A box sleeps through that and the recovery with its clock stopped, and the hostnames are then imported again. */
     EMPTY_DISK_WHILE_SUSPENDED,
@@ -47,6 +56,29 @@ public enum Damage implements Fault {
             case OLD_DISK -> {
                 Map<String, StoredObject> backup = table.backup();
                 schedule.later(schedule.faultLength(0.5, 100), () -> restore(schedule, backup));
+            }
+            case OLD_DISK_UNDER_NEW_BOXES -> {
+                Map<String, StoredObject> backup = table.backup();
+                schedule.later(schedule.faultLength(0.5, 60), () -> restoreUnderNewBoxes(schedule, backup));
+            }
+            case BINDING_GOES_BACK -> {
+                List<Row> rows = schedule.history.catalog().liveRows();
+                Row row = rows.isEmpty() ? null : schedule.random.oneOf(rows);
+                StoredObject earlier = row == null ? null : table.peek(Binding.key(row.slot()));
+                if (row != null && earlier != null) {
+                    schedule.later(schedule.faultLength(0.2, 20), () -> putBack(schedule, row, earlier));
+                }
+            }
+            case CATALOG_GOES_BACK -> {
+                Map<String, StoredObject> backup = table.backup();
+                String hostname = SimulatedFleet.hostname(
+                        schedule.random.nextInt(schedule.fleet.spec().hostnames()));
+                schedule.fleet.operator().remove(List.of(hostname));
+                schedule.later(schedule.faultLength(1, 20), () -> {
+                    new TreeMap<>(backup).subMap("catalog/", "catalog0").forEach(table::putBack);
+                    forbidEdgesTheRoster(schedule);
+                    recoverLater(schedule);
+                });
             }
             case EMPTY_DISK -> restore(schedule, Map.of());
             case EMPTY_DISK_WHILE_SUSPENDED -> {
@@ -95,6 +127,38 @@ public enum Damage implements Fault {
         schedule.fleet.store().goAway(schedule.faultLength(0.05, 20), false);
         schedule.fleet.store().table().restore(backup);
         recoverLater(schedule);
+    }
+
+    private static void restoreUnderNewBoxes(FaultSchedule schedule, Map<String, StoredObject> backup) {
+        List<BoxMachine> boxes = schedule.liveBoxes();
+        boxes.forEach(BoxMachine::powerOff);
+        if (schedule.random.nextBoolean()) {
+            boxes.forEach(BoxMachine::wipe);
+        }
+        forbidEdgesTheRoster(schedule);
+        restore(schedule, backup);
+        boxes.forEach(box -> schedule.later(schedule.random.seconds(0, 10), box::start));
+    }
+
+    private static void forbidEdgesTheRoster(FaultSchedule schedule) {
+        Duration length = schedule.faultLength(60, 90);
+        schedule.fleet.edges().forEach(edge -> edge.uplink().forbidRoster(length));
+    }
+
+    private static void putBack(FaultSchedule schedule, Row row, StoredObject earlier) {
+        IncarnationHistory owner = schedule.history.owner(row.slot());
+        schedule.note(() -> Binding.key(row.slot()) + " goes back");
+        schedule.fleet.store().table().putBack(Binding.key(row.slot()), earlier);
+        recoverLater(schedule);
+        if (schedule.random.nextBoolean()) {
+            for (int writes = schedule.random.between(1, 3); writes > 0; writes--) {
+                schedule.fleet.operator().restartApp(row.app());
+            }
+        } else if (owner != null && schedule.random.nextBoolean()) {
+            BoxMachine box = owner.agent().machine();
+            box.uplink().delayRequests("put roster", schedule.random.seconds(0, 10), schedule.faultLength(1, 20));
+            box.terminate(() -> schedule.later(schedule.random.seconds(0, 10), box::start));
+        }
     }
 
     private static void importAgain(SimulatedFleet fleet) {

@@ -27,7 +27,7 @@ public final class Agent {
         this.process = machine.spawn(machine.name());
         this.guard = machine.spawn(machine.name() + "/guard");
         this.apps = new ModelApps(this, machine);
-        this.box = new Box(machine.contextOf(process), profile, apps);
+        this.box = new Box(machine.contextOf(process), profile, apps, machine.memory);
         process.afterEachTask(() -> {
             machine.fleet.observer().stepped(this);
             onlyRead = false;
@@ -102,6 +102,7 @@ public final class Agent {
         if (!terminating) {
             terminating = true;
             process.execute(() -> box.drain(() -> {
+                machine.fleet.observer().drained(this);
                 exit();
                 exited.run();
             }));

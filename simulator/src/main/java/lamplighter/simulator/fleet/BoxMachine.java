@@ -1,13 +1,17 @@
 package lamplighter.simulator.fleet;
 
 import java.time.Duration;
+import java.util.Optional;
+import lamplighter.protocol.box.Memory;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.simulator.kernel.VirtualProcess;
+import org.jspecify.annotations.Nullable;
 
 /** A serving machine. Two of them may have one name. */
 public final class BoxMachine extends Machine {
     private static final long NEVER = Long.MAX_VALUE / 2;
 
+    final DataFolder memory = new DataFolder();
     private final String address;
     private final double weight;
     private Agent agent;
@@ -53,6 +57,11 @@ public final class BoxMachine extends Machine {
         agent.terminate(exited);
     }
 
+    /** Empties its {@code --data}. */
+    public void wipe() {
+        memory.kept = null;
+    }
+
     /** What the health command says from now on. */
     public void setHealthy(boolean isHealthy) {
         healthy = isHealthy;
@@ -86,5 +95,19 @@ public final class BoxMachine extends Machine {
         var started = new Agent(this, new Profile(name(), pool(), address, address + "#" + ++runs, weight, "sim"));
         fleet.register(started);
         return started;
+    }
+
+    static final class DataFolder implements Memory {
+        private @Nullable Seen kept;
+
+        @Override
+        public Optional<Seen> recall() {
+            return Optional.ofNullable(kept);
+        }
+
+        @Override
+        public void keep(Seen seen) {
+            kept = seen;
+        }
     }
 }

@@ -13,6 +13,7 @@ import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
@@ -61,6 +62,10 @@ public final class EdgeMachine extends Machine {
     /** What a load balancer would learn from its {@code /readyz}. */
     public boolean isReady() {
         return process.isAlive() && control.isReady();
+    }
+
+    public Roster roster() {
+        return control.roster();
     }
 
     /** How many links it has tried to open, each of which costs a TLS handshake. */

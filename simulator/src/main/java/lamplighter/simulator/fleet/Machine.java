@@ -192,6 +192,7 @@ public abstract class Machine {
             world.counters().add(event);
             world.imprint(message.hashCode());
             world.trace(process.name(), () -> event + ": " + message);
+            fleet.observer().reported(this, event, message);
         }
     }
 

@@ -1,5 +1,6 @@
 package lamplighter.simulator.fleet;
 
+import lamplighter.protocol.Event;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
@@ -8,6 +9,12 @@ import lamplighter.protocol.routing.Decision;
 public interface Observer {
     /** The agent has finished a task, which may have changed what it serves. */
     default void stepped(Agent agent) {}
+
+    /** A node has logged the event. */
+    default void reported(Machine machine, Event event, String message) {}
+
+    /** The agent has finished its drain, and is about to exit. */
+    default void drained(Agent agent) {}
 
     default void forwarded(EdgeMachine edge, Decision.Forward route) {}
 

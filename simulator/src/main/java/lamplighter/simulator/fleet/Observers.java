@@ -1,6 +1,7 @@
 package lamplighter.simulator.fleet;
 
 import java.util.Arrays;
+import lamplighter.protocol.Event;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
@@ -18,6 +19,20 @@ final class Observers implements Observer {
     public void stepped(Agent agent) {
         for (Observer observer : all) {
             observer.stepped(agent);
+        }
+    }
+
+    @Override
+    public void reported(Machine machine, Event event, String message) {
+        for (Observer observer : all) {
+            observer.reported(machine, event, message);
+        }
+    }
+
+    @Override
+    public void drained(Agent agent) {
+        for (Observer observer : all) {
+            observer.drained(agent);
         }
     }
 

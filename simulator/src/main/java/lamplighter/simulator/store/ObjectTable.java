@@ -118,6 +118,11 @@ public final class ObjectTable {
         affected.forEach(key -> damage(key, backup.get(key)));
     }
 
+    /** One object goes back to an earlier version. */
+    public void putBack(String key, StoredObject earlier) {
+        damage(key, earlier);
+    }
+
     public void lose(String key) {
         damage(key, null);
     }

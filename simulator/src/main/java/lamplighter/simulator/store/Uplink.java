@@ -21,6 +21,7 @@ public final class Uplink {
     private long roundTrip;
     private long cutUntil;
     private long rejectedUntil;
+    private long rosterForbiddenUntil;
     private long uselessUntil;
 
     public Uplink(World world, String name, Duration roundTrip) {
@@ -43,6 +44,11 @@ public final class Uplink {
     public void reject(Duration length) {
         rejectedUntil = Math.max(rejectedUntil, world.now() + length.toNanos());
         uselessFor(length);
+    }
+
+    /** The store answers 403 to every write of the roster, as it does under an edge's policy. */
+    public void forbidRoster(Duration length) {
+        rosterForbiddenUntil = Math.max(rosterForbiddenUntil, world.now() + length.toNanos());
     }
 
     public void slow(Duration extra, Duration length) {
@@ -74,8 +80,8 @@ public final class Uplink {
         return world.now() < cutUntil;
     }
 
-    boolean isRejected() {
-        return world.now() < rejectedUntil;
+    boolean rejects(String point) {
+        return world.now() < rejectedUntil || (world.now() < rosterForbiddenUntil && point.equals("put roster"));
     }
 
     @Nullable

@@ -134,7 +134,7 @@ final class VirtualBucket implements Bucket {
             }
             world.counters().add(Load.REQUESTS);
             world.counters().add(call);
-            if (uplink.isRejected()) {
+            if (uplink.rejects(point)) {
                 fail(store.refusalLatency(), FORBIDDEN);
                 return;
             }

@@ -47,6 +47,19 @@ class EdgeWithoutBucketTest extends Incident {
         assertThat(ask(REMOVED)).isEqualTo(new Answer.Refused(Refusal.UNKNOWN_HOSTNAME));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void whenEveryEdgeIsCutOffTheBoxesTellThemOfARemoval(int secondsLater) {
+        open(3, 2, 2, Settings.DEFAULT);
+        fleet.edges().forEach(edge -> edge.uplink().cut(FOR_GOOD));
+        runFor(secondsLater);
+        complete(fleet.operator().remove(List.of(REMOVED)));
+
+        runFor(secondsLater == 0 ? 35 : 4);
+
+        assertThat(ask(REMOVED)).isEqualTo(STALE);
+    }
+
     @Test
     void itGoesOnServingWhileNoEdgeKnowsOfANewerCatalog() {
         open(3, 2);

@@ -84,6 +84,8 @@ class HandoverInOutageTest extends Incident {
 
     @Test
     void aSlotWhoseReleaseWasSentIsNeverServedThereAgain() {
+        runUntil(
+                () -> box.agent().apps().running().isEmpty()); // A last commit would be held up in the release's place.
         box.uplink().delayReplies("put apps/", LOST, OUTAGE);
         fleet.operator().drain(box.name());
         runUntil(() -> owner() == null);

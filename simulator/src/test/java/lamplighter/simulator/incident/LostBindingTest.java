@@ -1,0 +1,93 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.store.StoreQuirk;
+import lamplighter.simulator.store.StoredObject;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A slot's object is lost while its owner runs, and has the only copy of the confirmed state. */
+class LostBindingTest extends Incident {
+    private int slot;
+    private long confirmed;
+
+    @BeforeEach
+    void commitOnce() {
+        build(3, 1, 1, Settings.DEFAULT, EnumSet.complementOf(EnumSet.of(StoreQuirk.IF_MATCH_CREATES)));
+        fleet.open();
+        runFor(20);
+        post();
+        slot = shop().slot();
+        confirmed = shopsCount();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIdleOwnerWritesItBack(boolean corrupt) {
+        if (corrupt) {
+            fleet.store().table().corrupt(Binding.key(slot), new byte[] {'{'});
+        } else {
+            fleet.store().table().lose(Binding.key(slot));
+        }
+        runFor(15);
+
+        nothingIsLost();
+    }
+
+    @Test
+    void soDoesOneThatIsStoppingThoughItsHeirHasSeenTheLoss() {
+        BoxMachine owner = owner();
+        owner.uplink().delayRequests("get apps/", seconds(3), seconds(5));
+        fleet.store().table().lose(Binding.key(slot));
+
+        owner.terminate(() -> {});
+        runFor(25);
+
+        assertThat(count(Event.SLOT_DAMAGED)).isPositive();
+        nothingIsLost();
+    }
+
+    @Test
+    void anOwnerThatHasBeenReplacedDoesNot() {
+        BoxMachine first = owner();
+        first.pause(seconds(30));
+        runUntilShopLeaves(first);
+        post();
+        owner().powerOff();
+        fleet.store().table().lose(Binding.key(slot));
+        runFor(60);
+
+        assertThat(fleet.store().table().peek(Binding.key(slot))).isNull();
+    }
+
+    @Test
+    void anOldCopyThatIsPutInItsPlaceIsNotClaimed() {
+        runFor(10);
+        StoredObject earlier = fleet.store().table().peek(Binding.key(slot));
+        post();
+        owner().powerOff();
+        fleet.store().table().lose(Binding.key(slot));
+        runUntil(() -> count(Event.SLOT_DAMAGED) > 0);
+
+        fleet.store().table().putBack(Binding.key(slot), earlier);
+        runFor(40);
+
+        assertThat(fleet.boxes()).noneMatch(this::serves);
+    }
+
+    private void nothingIsLost() {
+        assertThat(count(Event.SLOT_RESTORED)).isOne();
+        assertThat(count(Event.DAMAGE_FOUND)).isZero();
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(shopsCount()).isGreaterThanOrEqualTo(confirmed).isPositive();
+    }
+}

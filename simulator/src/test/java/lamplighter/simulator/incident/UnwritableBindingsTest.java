@@ -1,0 +1,70 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Boxes beat, so nobody seals them, but their calls for bindings get no answer. */
+class UnwritableBindingsTest extends Incident {
+    private static final int SLOTS = 40;
+
+    @Test
+    void aBoxWhoseReleaseCannotLandMakesWayForTheHeir() {
+        open(3, 1);
+        BoxMachine stuck = owner();
+        stuck.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
+
+        fleet.operator().drain(stuck.name());
+        runUntil(() -> !serves(stuck) && stuck.agent().apps().running().isEmpty());
+
+        assertThat(runUntilShopLeaves(stuck)).isLessThan(35);
+        runFor(1);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void orphansOfUnwellHeirsAreRescuedWhateverTheCapOnEmptying(int unwell) {
+        open(5, 1, SLOTS, Settings.DEFAULT);
+        List<BoxMachine> stuck = fleet.boxes().subList(0, unwell);
+        stuck.forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD));
+
+        fleet.boxes().getLast().powerOff();
+        runFor(55);
+
+        assertThat(served()).isEqualTo(SLOTS);
+    }
+
+    @Test
+    void whenNoBoxCanWriteABindingOnlyTheDeadBoxsSlotsGoDark() {
+        open(10, 1, SLOTS, Settings.DEFAULT);
+        BoxMachine dead = owner();
+        int orphans = dead.agent().wouldServe().size();
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, seconds(150)));
+
+        dead.powerOff();
+        runFor(140);
+        assertThat(served()).isEqualTo(SLOTS - orphans);
+        assertThat(count(Event.DIED)).isZero();
+
+        runFor(10);
+        everythingIsServed();
+    }
+
+    private long served() {
+        return IntStream.range(0, SLOTS)
+                .filter(slot -> history.owner(slot) != null
+                        && history.owner(slot)
+                                .agent()
+                                .wouldServe(slot, history.binding(slot).generation()))
+                .count();
+    }
+}
