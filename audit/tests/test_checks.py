@@ -154,7 +154,7 @@ BROKEN: Cases = {
     apps.sick_apps_are_cured: {
         "it hangs on": instead(sound.CURED, replace(sound.CURED, status=504)),
         "it still fails after 13 s": instead(SETUP, UNPREPARED, *NO_START, refused(read(-364, "mail", "", 0))),
-        "or after 16 s, with --prepare": doctored(*NO_START, refused(read(-361, "mail", "", 0))),
+        "also with --prepare": doctored(*NO_START, refused(read(-364, "mail", "", 0))),
     },
     apps.preparations_end_before_the_start: {
         "the app starts meanwhile": doctored(Activity(-389.3, "start", "early", "cart", "box-5", 2)),
@@ -334,7 +334,6 @@ BROKEN: Cases = {
 
 ALLOWED: Cases = {
     routing.failures_are_explained: {"a box dies in the middle of a reply": doctored(CUT_OFF, LAST_ANSWER)},
-    apps.sick_apps_are_cured: {"its heir prepares it": doctored(*NO_START, refused(read(-364, "mail", "", 0)))},
     routing.requests_are_held_in_full: {
         "its edge is cut off": doctored(STALE, Fault("cut-bucket", "edge-0", 110, 130))
     },

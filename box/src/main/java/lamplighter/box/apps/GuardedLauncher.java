@@ -5,11 +5,13 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.Ending;
+import lamplighter.box.process.Listeners;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.BootClock;
@@ -29,6 +31,8 @@ public final class GuardedLauncher implements Launcher {
     private final StateApi stateApi;
     private final int maxAwake;
     private final Map<Integer, Integer> portsByRun = new HashMap<>();
+    private final Map<Integer, Integer> socketsByRun = new HashMap<>();
+    private final Listeners listeners = new Listeners();
     private LocalTick complainedAt = LocalTick.LONG_AGO;
 
     public GuardedLauncher(GuardLink guard, RunnerSettings settings, Ports ports, StateApi stateApi, int maxAwake) {
@@ -67,6 +71,7 @@ public final class GuardedLauncher implements Launcher {
             @Override
             public void gone(int run, Ending ending) {
                 portsByRun.remove(run);
+                socketsByRun.remove(run);
                 stateApi.revoke(token);
                 port.close();
                 listener.gone(run, ending);
@@ -87,7 +92,22 @@ public final class GuardedLauncher implements Launcher {
 
     @Override
     public void confirmListener(int run, Consumer<Boolean> isTheRun) {
-        guard.confirm(run, isTheRun);
+        int socket = socketOf(run); // First, or one that came after the guard's look would pass.
+        guard.confirm(run, confirmed -> {
+            if (confirmed && portsByRun.containsKey(run)) {
+                socketsByRun.put(run, socket);
+            }
+            isTheRun.accept(confirmed);
+        });
+    }
+
+    @Override
+    public boolean listenerIsUnchanged(int run) {
+        return Objects.equals(socketsByRun.get(run), socketOf(run));
+    }
+
+    private int socketOf(int run) {
+        return listeners.on(portsByRun.getOrDefault(run, 0));
     }
 
     private void complain(String why) {

@@ -19,6 +19,11 @@ public interface Launcher {
         isTheRun.accept(true);
     }
 
+    /** False once the socket that was last confirmed for the run has given way to another, or to none. */
+    default boolean listenerIsUnchanged(int run) {
+        return true;
+    }
+
     /** What must pass for each new connection to the run, or null if nothing else can come to listen at its address. */
     default Upstream.@Nullable Check checkFor(int run, String address) {
         return null;

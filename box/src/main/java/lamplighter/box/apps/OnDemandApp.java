@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * ASLEEP  -> WAKING   a request waits, it is not pausing after a failure, and the {@link StartQueue} gives it its turn
  * WAKING  -> AWAKE    it accepts a connection; the requests that waited go in
- * AWAKE   -> WAKING   it refused one, so it is given a moment to listen again
+ * AWAKE   -> WAKING   it refused one or closed its socket, so it is given a moment to listen again
  * any     -> ENDING   told to stop, killed, too slow to listen, or hung
  * any     -> ASLEEP   it is confirmed gone
  * </pre>
@@ -86,6 +86,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     private @Nullable HangDetector hangs;
     private LocalTick startedAt = LocalTick.LONG_AGO;
     private LocalTick lastUsed = LocalTick.LONG_AGO;
+    private LocalTick endingSince = LocalTick.LONG_AGO;
     private boolean hasListened;
     private boolean lapsed;
 
@@ -109,6 +110,9 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     @Override
     public void serve(AdmittedRequest request) {
         request.setRecipient(this);
+        if (state == State.AWAKE && upstream != null && !host.launcher().listenerIsUnchanged(run)) {
+            awaitListening().poll(upstream.address());
+        }
         if (state == State.AWAKE && upstream != null && hangs != null) {
             forwarded.add(request);
             request.handToApp(traffic.now());
@@ -311,6 +315,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     @Override
     public void setLapsed(boolean isLapsed) {
         lapsed = isLapsed;
+        endingSince = traffic.now(); // A frozen app cannot stop.
         if (hangs != null) {
             hangs.clear();
         }
@@ -359,6 +364,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     }
 
     private void end() {
+        endingSince = state == State.ENDING ? endingSince : traffic.now();
         state = State.ENDING;
         cancelListenWait();
     }
@@ -380,6 +386,10 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public @Nullable String trouble() {
+        Duration ending = traffic.now().since(endingSince);
+        if (state == State.ENDING && !lapsed && ending.compareTo(host.startTimeout()) > 0) {
+            return "its last run has not stopped after " + ending.toSeconds() + " s";
+        }
         Duration silent = hangs == null ? null : hangs.suspectFor();
         return silent == null ? health.trouble() : "it has answered nothing for " + silent.toSeconds() + " s";
     }

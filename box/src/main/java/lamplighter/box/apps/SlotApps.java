@@ -117,7 +117,8 @@ final class SlotApps {
             });
         };
         Preparer preparer = factory.preparer();
-        if (preparer == null || unreachable) {
+        // An app that fails here must not go on failing for the sake of a quicker start elsewhere.
+        if (preparer == null || unreachable || apps.values().stream().anyMatch(usage -> usage.app.trouble() != null)) {
             begin.run();
         } else {
             headStart = scheduler.after(preparer.headStart(), begin);

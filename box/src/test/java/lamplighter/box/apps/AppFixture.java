@@ -55,9 +55,11 @@ final class AppFixture implements Launcher, AutoCloseable {
     Duration hangTimeout = LONG;
     Duration drainTimeout = LONG;
     Preparer.Step prepare;
+    Duration prepareLead = Duration.ZERO;
 
     volatile double idleCores;
     volatile boolean listensAtOnce = true;
+    volatile boolean stopsAtOnce = true;
     HostedApps apps;
 
     private final EventLoopGroup group = EventLoops.create("traffic", 1);
@@ -139,7 +141,7 @@ final class AppFixture implements Launcher, AutoCloseable {
                 this,
                 new StartQueue(maxStarts, () -> idleCores, traffic),
                 boxHealth,
-                prepare == null ? null : new Preparer(prepare, Duration.ZERO, traffic),
+                prepare == null ? null : new Preparer(prepare, prepareLead, traffic),
                 startTimeout,
                 hangTimeout,
                 traffic,
@@ -210,7 +212,9 @@ final class AppFixture implements Launcher, AutoCloseable {
     @Override
     public void stop(int run) {
         FakeRun stopping = runs.get(run - 1);
-        Thread.startVirtualThread(() -> stopping.end(Ending.other("stopped")));
+        if (stopsAtOnce) {
+            Thread.startVirtualThread(() -> stopping.end(Ending.other("stopped")));
+        }
     }
 
     @Override

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +112,33 @@ class LeftoversIT {
                 .pollInterval(Duration.ofMillis(10))
                 .until(() -> !guard.isAlive() || pids.stream().allMatch(pid -> Probe.state(pid) == 'T'));
         assertThat(guard.isAlive()).isTrue();
+    }
+
+    @Test
+    void aProgramThatTakesThePortOfALiveAppGetsNoRequest() throws Exception {
+        Path app = script("app", "./probe.py & exec sleep 600");
+        String[] flags = probe.boxFlags();
+        flags[0] = "--app-command=" + app;
+        cluster.box("a", flags);
+        JsonNode first = edge.served("shop.test");
+        ProcessHandle.of(first.path("pid").asLong()).orElseThrow().destroyForcibly();
+        var port = new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), first.at("/env/PORT").asInt());
+        var requests = new AtomicInteger();
+        HttpServer stranger =
+                await().atMost(PATIENCE).ignoreExceptions().until(() -> HttpServer.create(port, 0), Objects::nonNull);
+        stranger.createContext("/", exchange -> {
+            requests.incrementAndGet();
+            exchange.sendResponseHeaders(418, -1);
+        });
+        stranger.start();
+        try {
+            edge.awaitReply("shop.test", reply -> reply.statusCode() == 200 || requests.get() > 0);
+
+            assertThat(requests).hasValue(0);
+        } finally {
+            stranger.stop(0);
+        }
     }
 
     @Test
