@@ -19,7 +19,7 @@ starts no app until it has that, and calls the box full when the longest lease w
 | Always assume the documented 1 s for a round | It is used until there is a timing, and allows 176 apps. A slower driver would go unnoticed. |
 
 **Tests.** `GuardedDriverTest.manyAppsAreFrozenSixteenAtATimeAndSoonEnough` and `boxKeepsNoMoreAppsThanItsDriverCanFreezeInTheLongestLease`, `GuardedAppsTest.startWaitsForALeaseThatIsLongEnoughToFreezeItToo`, and the simulator's `SlowFreezeTest`.
-They use interfaces that 0.4.0 lacks, so only the case was seen to fail there.
+Each fails with its part of the fix taken out.
 
 The case passed twice, with 7.4 s and 7.8 s to spare. **It did so by running fewer apps.** The machine's load average was 30 to 60, a round took 400 to 700 ms, and the box held itself to between 128 and 192 apps by putting idle ones to sleep.
 

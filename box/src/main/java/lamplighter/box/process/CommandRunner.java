@@ -34,6 +34,10 @@ final class CommandRunner implements Runner {
     /** For a guard that ranks above its apps only for as long as it keeps lowering their sessions. */
     private static final Duration CLOSE_PATROL_GAP = Duration.ofSeconds(2);
 
+    /** The agent's working folder may be closed to the app's user, and many programs fail in such a one. */
+    private static final List<String> IN_A_USABLE_FOLDER =
+            List.of("/bin/sh", "-c", "[ -x . ] || cd /; unset OLDPWD PWD SHLVL; exec \"$@\"", "sh");
+
     private final RunnerSettings settings;
     private final Scheduler scheduler;
     private final Listener listener;
@@ -127,6 +131,9 @@ final class CommandRunner implements Runner {
         line.addAll(Priority.lowerProcess(settings.appNice()));
         line.addAll(Priority.lowerNewSession(settings.appNice()));
         line.addAll(run.asUser());
+        if (settings.user() != null) {
+            line.addAll(IN_A_USABLE_FOLDER);
+        }
         line.addAll(List.of("setpriv", "--pdeathsig=STOP", "--no-new-privs", "--", settings.program()));
         return line;
     }

@@ -53,18 +53,21 @@ class IsolationIT {
     }
 
     @Test
-    void appOfAnotherUserCanOpenItsOutputByName() throws IOException {
+    void appOfAnotherUserCanOpenItsOutputByNameAndUseItsWorkingFolder() throws IOException {
         assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can separate apps");
         Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
         Path counter = Files.copy(Probe.EXAMPLE.resolve("counter.py"), dir.resolve("counter.py"));
         Path app = Files.writeString(
-                dir.resolve("app"), "#!/bin/sh\necho \"I am $(id -u)\" >/dev/stdout && exec '" + counter + "'\n");
+                dir.resolve("app"),
+                "#!/bin/sh\necho \"I am $(id -u)\" >/dev/stdout && ls . && exec '" + counter + "'\n");
         for (Path program : List.of(app, counter)) {
             Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
         }
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("hosts", "add", "shop.test");
-            Daemon box = cluster.box("a", "--app-command=" + app, Probe.PATH);
+            Path closed = Files.createTempDirectory(dir, "roots-own");
+            Daemon box =
+                    cluster.boxUnder(List.of("env", "-C", closed.toString()), "a", "--app-command=" + app, Probe.PATH);
 
             cluster.edge("e").served("shop.test");
 
