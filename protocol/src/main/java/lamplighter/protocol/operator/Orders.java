@@ -11,9 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Change;
@@ -25,6 +23,8 @@ public final class Orders {
     /** Longer than an orphan may take to be rebound. */
     private static final Duration ORDER_LIMIT = Duration.ofSeconds(90);
 
+    private static final int LEAST_AT_ONCE = 256;
+
     private final Session session;
     private final Progress progress;
     private final Slots slots;
@@ -35,11 +35,15 @@ public final class Orders {
         slots = new Slots(session, progress);
     }
 
+    /** How many slots are ordered at a time. At about ten requests each, they change hands within a few seconds. */
+    public static int atOnce(Roster roster) {
+        return Math.max(LEAST_AT_ONCE, roster.settings().budget() / 3);
+    }
+
     /** Whether the order landed on exactly the version that was read. */
     public CompletableFuture<Boolean> tryPlace(Slots.Stored stored, Binding.Order order) {
         Binding ordered = stored.binding().ordering(order, session.context().uniqueId());
-        return Futures.write(session.context(), ordered.replacing(stored.tag()))
-                .thenApply(outcome -> outcome instanceof ConditionalWrite.Landed);
+        return session.bindingWrites().tryWrite(stored, ordered, ORDER_LIMIT);
     }
 
     /** Makes sure that each slot serves, or is about to serve, above that generation. */
@@ -146,19 +150,36 @@ public final class Orders {
     /** The result has, for each slot, a binding that holds the order or has carried it out. */
     private CompletableFuture<Map<Integer, Binding>> place(SortedMap<Integer, Binding.Order> orders) {
         Map<Integer, Binding> bindings = new TreeMap<>();
-        var pending = new TreeSet<Integer>();
-        return session.each(
-                        orders.entrySet(),
-                        "Fencing slots",
-                        progress,
-                        order -> place(order.getKey(), order.getValue()).thenAccept(binding -> {
-                            bindings.put(order.getKey(), binding);
-                            if (!isCarriedOut(order.getValue(), binding)) {
-                                pending.add(order.getKey());
-                            }
-                        }))
-                .thenCompose(_ -> touch(pending))
-                .thenApply(_ -> bindings);
+        return placeFrom(orders, bindings).thenApply(_ -> bindings);
+    }
+
+    /** An owner releases an ordered slot at once. With too many, claims fall behind, and their other apps' requests fail. */
+    private CompletableFuture<Void> placeFrom(SortedMap<Integer, Binding.Order> left, Map<Integer, Binding> bindings) {
+        List<Integer> wave =
+                left.keySet().stream().limit(atOnce(session.rosters().roster())).toList();
+        int total = bindings.size() + left.size();
+        var pending = new TreeMap<Integer, Binding.Order>();
+        return session.each(wave, "", Progress.NONE, slot -> {
+                    Binding.Order order = requireNonNull(left.get(slot));
+                    return place(slot, order).thenAccept(binding -> {
+                        bindings.put(slot, binding);
+                        progress.update("Fencing slots", bindings.size(), total);
+                        if (!isCarriedOut(order, binding)) {
+                            pending.put(slot, order);
+                        }
+                    });
+                })
+                .thenCompose(_ -> touch(pending.keySet()))
+                .thenCompose(_ -> {
+                    if (wave.size() == left.size()) {
+                        return Futures.done();
+                    }
+                    pending.keySet()
+                            .removeIf(slot -> requireNonNull(bindings.get(slot)).owner() == null);
+                    return new Orders(session, Progress.NONE)
+                            .awaitOwners(pending)
+                            .thenCompose(_ -> placeFrom(new TreeMap<>(left.tailMap(wave.getLast() + 1)), bindings));
+                });
     }
 
     private CompletableFuture<Binding> place(int slot, Binding.Order order) {

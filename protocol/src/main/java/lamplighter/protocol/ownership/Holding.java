@@ -46,6 +46,9 @@ public final class Holding implements Tenure {
         OVER
     }
 
+    /** A busy slot that is touched, and has no order, holds its commits this long: an operator cannot get its write in. */
+    private static final Duration YIELD = Duration.ofSeconds(3);
+
     private final OwnershipContext ownership;
     private final Context context;
     private final CommitQueue commits;
@@ -72,6 +75,7 @@ public final class Holding implements Tenure {
     private @Nullable Job awaitedTurn;
     private LocalTick stoppedAt = LocalTick.LONG_AGO;
     private LocalTick savedAt = LocalTick.LONG_AGO;
+    private LocalTick yieldsUntil = LocalTick.LONG_AGO;
     private Scheduler.Timer pause = Scheduler.Timer.NONE;
 
     Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch) {
@@ -190,9 +194,15 @@ public final class Holding implements Tenure {
             return;
         }
         pause.cancel();
+        if (order != null || !binding.restarts().isEmpty()) {
+            yieldsUntil = LocalTick.LONG_AGO;
+        }
         binding.restarts().forEach(this::restart);
         restartsDone.entrySet().retainAll(binding.restarts().entrySet()); // An answer may have landed unnoticed.
         if (ownership.roster().touchedIn(slot()) > readUnderEpoch) {
+            if (!context.elapsed(savedAt, YIELD)) {
+                yieldsUntil = context.now().plus(YIELD);
+            }
             reread();
         } else if (!restartsDone.isEmpty() && isOpen() && ownership.leaseRunning()) {
             confirmRestarts();
@@ -201,6 +211,8 @@ public final class Holding implements Tenure {
                     || (phase == Phase.STOPPED && ownership.writeProbe().passes(this))) {
                 ownership.budget().overdraw(Priority.RELEASE, 0, this::release); // The handover has paid.
             }
+        } else if (isOpen() && context.now().isBefore(yieldsUntil)) {
+            pause = context.at(yieldsUntil, this::proceed);
         } else if (context.now().isBefore(commits.readyAt())) {
             pause = context.at(commits.readyAt(), this::proceed);
         } else {

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * to, so edges hold its requests, and anybody can finish the move as {@link Arrivals} does.
  */
 final class Addition {
-    /** Fewer slots than this are opened and raised well within a hold. */
-    private static final int SLOTS_WORTH_PREPARING = 256;
-
     private final Context context;
     private final CatalogWriter writer;
     private final List<Assignment> assignments;
@@ -52,10 +48,7 @@ final class Addition {
      * @param moving the hostnames that are not live yet
      */
     private record Decision(
-            List<String> leaving,
-            @Nullable Destinations unprepared,
-            List<Assignment> moving,
-            HostChanges.Added result) {}
+            List<String> leaving, @Nullable LargeMove unprepared, List<Assignment> moving, HostChanges.Added result) {}
 
     Addition(
             Context context,
@@ -78,10 +71,10 @@ final class Addition {
             if (!decision.leaving().isEmpty()) {
                 return Removal.finish(context, writer, decision.leaving()).thenCompose(_ -> run());
             }
-            Destinations unprepared = decision.unprepared();
+            LargeMove unprepared = decision.unprepared();
             if (unprepared != null) {
                 prepared = true;
-                return Session.once(context, session -> unprepared.prepare(session, progress))
+                return Session.once(context, session -> unprepared.prepare(session, writer, progress))
                         .thenCompose(_ -> run());
             }
             return decision.moving().isEmpty()
@@ -95,8 +88,16 @@ final class Addition {
 
     /** What {@link #run} would do, or the refusal that it would meet. Needs a writer that only rehearses. */
     CompletableFuture<HostChanges.Added> preview() {
-        prepared = true;
-        return writer.edit(names, progress, this::decide).thenApply(Decision::result);
+        return writer.edit(names, progress, this::decide).thenCompose(decision -> {
+            LargeMove unprepared = decision.unprepared();
+            if (unprepared == null) {
+                return completedFuture(decision.result());
+            }
+            prepared = true;
+            return Session.once(context, Session::roster)
+                    .thenAccept(unprepared::check)
+                    .thenCompose(_ -> preview());
+        });
     }
 
     private static Throwable unfinished(Throwable failure) {
@@ -130,7 +131,7 @@ final class Addition {
             atOnce.set(i, !beneath.containsKey(hostname) && needsNoFence(draft, due.get(i)));
             floors[i] = draft.floorOver(hostname);
         }
-        Destinations unprepared = prepared ? null : destinations(draft, due);
+        LargeMove unprepared = prepared ? null : largeMove(draft, due);
         for (int i = 0; i < floors.length && leaving.isEmpty() && unprepared == null; i++) {
             Assignment assignment = due.get(i);
             if (atOnce.get(i)) {
@@ -147,21 +148,26 @@ final class Addition {
                 new HostChanges.Added(due.size() - taken, taken, assignments.size() - due.size()));
     }
 
-    /** Null unless the change takes hostnames that are being served, and touches many slots. */
-    private static @Nullable Destinations destinations(CatalogDraft draft, List<Assignment> due) {
+    /** Null unless the change is one. */
+    private static @Nullable LargeMove largeMove(CatalogDraft draft, List<Assignment> due) {
         var from = new TreeSet<Integer>();
+        int served = 0;
         for (Assignment assignment : due) {
             Row exact = draft.live(assignment.hostname());
             Row serving = exact != null ? exact : draft.wildcardOver(assignment.hostname());
             if (serving != null && serving.isLive() && !serving.app().equals(assignment.appOrDefault())) {
                 from.add(serving.slot());
+                served++;
             }
         }
-        SortedSet<Integer> to = draft.slotsFor(
-                from.isEmpty()
-                        ? Set.of()
-                        : due.stream().map(Assignment::appOrDefault).collect(Collectors.toSet()));
-        return to.size() < SLOTS_WORTH_PREPARING ? null : new Destinations(from, to);
+        if (served == 0) {
+            return null;
+        }
+        var move = new LargeMove(
+                served,
+                from,
+                draft.slotsFor(due.stream().map(Assignment::appOrDefault).collect(Collectors.toSet())));
+        return move.isLarge() ? move : null;
     }
 
     private void fixTargets(CatalogDraft draft) {

@@ -70,7 +70,7 @@ final class Arrivals {
             Row ready = Row.ofApp(draft.rowsOf(row.hostname()), row.holder());
             for (Row tombstone : fences.lacking(past)) {
                 unfenced.add(tombstone);
-                if (ready != null && ready.slot() != tombstone.slot()) {
+                if (ready != null && ready.slot() != tombstone.slot() && !writer.isRaised(ready.slot())) {
                     sources.computeIfAbsent(ready.slot(), _ -> new HashSet<>()).add(tombstone.slot());
                 }
             }

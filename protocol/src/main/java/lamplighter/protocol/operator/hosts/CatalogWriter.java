@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,10 @@ final class CatalogWriter {
     private final Context outer;
     private final boolean rehearses;
     private final PageSweeper sweeper;
+
+    /** For some slots, a generation that they are known to be above, or ordered above. */
+    private final Map<Integer, Long> raised = new HashMap<>();
+
     private Session session;
     private List<Job<?>> waiting = new ArrayList<>();
     private boolean committing;
@@ -161,6 +166,15 @@ final class CatalogWriter {
         return job.result;
     }
 
+    /** Saves later commits from reading those slots again. */
+    void noteRaised(Collection<Integer> slots, long floor) {
+        slots.forEach(slot -> raised.merge(slot, floor, Math::max));
+    }
+
+    boolean isRaised(int slot) {
+        return raised.containsKey(slot);
+    }
+
     /** A version of the catalog that has every edit answered so far. Any thread may ask. */
     long version() {
         return reached;
@@ -185,6 +199,7 @@ final class CatalogWriter {
         if (session.isOver()) {
             session = new Session(outer);
             written = null;
+            raised.clear();
         }
         Session current = session;
         if (!rehearses) {
@@ -313,7 +328,7 @@ final class CatalogWriter {
         var floors = new TreeMap<Integer, Long>();
         for (Row row : changed) {
             count = Math.max(count, row.slot() + 1);
-            if (row.isLive() && row.floor() > 0) {
+            if (row.isLive() && row.floor() > raised.getOrDefault(row.slot(), 0L)) {
                 floors.merge(row.slot(), row.floor(), Math::max);
             }
         }

@@ -1,0 +1,104 @@
+package lamplighter.protocol.operator.hosts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.ownership.Binding;
+import org.junit.jupiter.api.Test;
+
+/** Edges hold requests only so long, so little may happen between taking a hostname or a slot and serving it again. */
+class HeldRequestsTest {
+    private final TestCluster cluster = new TestCluster(1, 2048);
+    private final TestWorld world = cluster.world;
+
+    @Test
+    void theNewSlotIsRaisedWhileTheOldOneIsStillBeingFenced() {
+        cluster.add("shop.test", "blue");
+        cluster.add("green.test", "green");
+        cluster.startBoxes("a");
+        cluster.powerOff("a");
+
+        var move = cluster.changes.add(List.of(new Assignment("shop.test", "green")), true, Progress.NONE);
+        world.runFor(Duration.ofSeconds(3));
+
+        assertThat(move).isNotDone();
+        assertThat(binding(1).order())
+                .extracting(Binding.Order::floor)
+                .isEqualTo(binding(0).generation());
+    }
+
+    @Test
+    void anImportUnderAWildcardPreparesItsSlotsBeforeItTakesAName() {
+        cluster.add("*.example", "wild");
+        cluster.startBoxes("a");
+        long version = cluster.head().version();
+
+        var added = cluster.changes.add(TestCluster.numbered("a", 400), false, Progress.NONE);
+        world.runUntil(() -> cluster.head().version() > version);
+        world.takeCalls();
+        world.await(added);
+
+        assertThat(world.takeCalls())
+                .filteredOn(
+                        call -> call.machine().equals("operator") && call.key().startsWith(Binding.PREFIX))
+                .extracting(TestWorld.Call::key)
+                .containsOnly(Binding.key(0));
+        assertThat(cluster.serving("a399.example").generation())
+                .isGreaterThan(binding(0).generation() - 1);
+    }
+
+    @Test
+    void aMoveThatCannotFitAHoldIsRefusedWhole() {
+        cluster.add(TestCluster.numbered("a", 600));
+        cluster.startBoxes("a");
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(1500)));
+        List<Assignment> file = IntStream.range(0, 600)
+                .mapToObj(n -> new Assignment("a" + n + ".example", "new" + n))
+                .toList();
+        long version = cluster.head().version();
+
+        assertThatThrownBy(() -> world.await(cluster.changes.preview(file, true)))
+                .hasMessageContaining("at most 500");
+        assertThatThrownBy(() -> world.await(cluster.changes.add(file, true, Progress.NONE)))
+                .hasMessageContaining("at most 500");
+        assertThat(cluster.head().version()).isEqualTo(version);
+        assertThat(world.await(cluster.changes.add(file.subList(0, 500), true, Progress.NONE))
+                        .moved())
+                .isEqualTo(500);
+    }
+
+    @Test
+    void thousandsOfSlotsAreHandedOverAFewHundredAtATime() {
+        List<Assignment> names = IntStream.range(0, 2000)
+                .mapToObj(n -> new Assignment("a" + n + ".example", "app" + n))
+                .toList();
+        cluster.add(names);
+        cluster.startBoxes("a");
+        cluster.remove(names.stream().map(Assignment::hostname).toArray(String[]::new));
+
+        var added = cluster.changes.add(names, false, Progress.NONE);
+        long most = 0;
+        while (!added.isDone()) {
+            world.runFor(Duration.ofMillis(500));
+            most = Math.max(
+                    most,
+                    IntStream.range(0, 2000)
+                            .filter(slot -> binding(slot).order() != null)
+                            .count());
+        }
+
+        assertThat(world.await(added).added()).isEqualTo(2000);
+        assertThat(most).isBetween(1L, 1000L);
+    }
+
+    private Binding binding(int slot) {
+        return Binding.decode(slot, world.body(Binding.key(slot))).orElseThrow();
+    }
+}
