@@ -58,7 +58,7 @@ final class EmbeddedRun {
         try {
             EmbeddedApp app = open(factory, ownership);
             try {
-                serve(new AppHandler(app, ownership.app(), key), listening);
+                serve(new AppHandler(app, ownership, key), listening);
             } finally {
                 // In a planned move it may take as long as it needs to save.
                 Thread closing = Thread.currentThread();

@@ -32,6 +32,7 @@ class EmbeddedAppsTest {
     private final HttpClient client = HttpClient.newHttpClient();
     private final CompletableFuture<String> address = new CompletableFuture<>();
     private final CompletableFuture<Ending> gone = new CompletableFuture<>();
+    private final FakeGate gate = new FakeGate();
     private volatile boolean over;
     private InProcessLauncher launcher;
     private int run;
@@ -142,8 +143,25 @@ class EmbeddedAppsTest {
         assertThatThrownBy(() -> ask().get(PATIENCE_SECONDS, SECONDS)).hasCauseInstanceOf(IOException.class);
     }
 
+    @Test
+    void aRequestThatWasAdmittedEntersItsHandlerOnlyWhileTheLeaseRuns() throws Exception {
+        var entered = new CompletableFuture<Boolean>();
+        launch(_ -> exchange -> {
+            entered.complete(gate.leaseRunning);
+            exchange.sendResponseHeaders(204, -1);
+        });
+        gate.leaseRunning = false;
+
+        var reply = ask();
+        CompletableFuture.anyOf(entered, gate.asked).get(PATIENCE_SECONDS, SECONDS);
+        gate.leaseRunning = true;
+
+        assertThat(entered.get(PATIENCE_SECONDS, SECONDS)).isTrue();
+        assertThat(reply.get(PATIENCE_SECONDS, SECONDS).statusCode()).isEqualTo(204);
+    }
+
     private void launch(EmbeddedApp.Factory factory) {
-        launcher = new InProcessLauncher(factory, () -> null, Runnable::run, Duration.ofMillis(50));
+        launcher = new InProcessLauncher(factory, () -> gate, Runnable::run, Duration.ofMillis(50));
         run = launcher.launch(null, "shop", new Runner.Listener() {
                     @Override
                     public void started(int id, String at) {

@@ -21,7 +21,10 @@ class InProcessLauncherTest {
     @Test
     void anAppsPortServesOnlyTheBox() throws Exception {
         var launcher = new InProcessLauncher(
-                _ -> exchange -> exchange.sendResponseHeaders(204, -1), () -> null, Runnable::run, Duration.ZERO);
+                _ -> exchange -> exchange.sendResponseHeaders(204, -1),
+                () -> new FakeGate(),
+                Runnable::run,
+                Duration.ZERO);
         var address = new CompletableFuture<String>();
         int run = launcher.launch(null, "shop", new Runner.Listener() {
                     @Override
