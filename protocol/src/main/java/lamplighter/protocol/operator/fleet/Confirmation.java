@@ -29,7 +29,9 @@ public final class Confirmation {
                                 && seen.named(box) != null) {
                             throw new OperatorException(
                                     OperatorException.Kind.CONFLICT,
-                                    box + " is a live member, and nothing waits for it");
+                                    box
+                                            + " has not been declared dead, so it cannot be confirmed down yet. That takes another box"
+                                            + " that is running; 'lamplighter status' then says WAITING");
                         }
                     }
                     List<Departure> named = seen.unconfirmed().stream()

@@ -16,6 +16,7 @@ import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
@@ -242,6 +243,16 @@ class FleetReportsTest {
                         cluster.explain("a.example").slotStatus().whyDark(),
                         servers().getFirst()))
                 .noneMatch(why -> why.contains("yet to claim"));
+    }
+
+    @Test
+    void confirmDownDoesNotCallABoxLiveThatNobodyIsLeftToSeal() {
+        cluster.startBoxes("a");
+        cluster.powerOff("a");
+        world.runFor(LIMIT);
+
+        assertThatThrownBy(() -> world.await(Confirmation.confirmDown(cluster.context, List.of("a"))))
+                .hasMessageContaining("has not been declared dead");
     }
 
     private List<String> servers() {
