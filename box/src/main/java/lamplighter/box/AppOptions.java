@@ -49,9 +49,24 @@ final class AppOptions {
     @Option(
             names = "--app-user",
             paramLabel = "USER",
-            description = "Runs --app-command as this user, or as BASE plus its port for BASE+"
-                    + " (default, for an agent that is root: a user for each app).")
+            description =
+                    "Runs --app-command as this user, or for BASE+[COUNT] gives each app one of 65,536 or COUNT ids"
+                            + " (default, for an agent that is root: a user for each app).")
     private @Nullable String user;
+
+    @Option(
+            names = "--app-user-dir",
+            paramLabel = "DIR",
+            defaultValue = "/var/lib/lamplighter-users",
+            description =
+                    "Records which app has which user id. Keep it as long as the apps' files (default: ${DEFAULT-VALUE}).")
+    private Path userRecords;
+
+    @Option(
+            names = "--allow-shared-user",
+            description =
+                    "Lets an agent that is not root run --app-command, though apps can then read each other's tokens and its keys.")
+    private boolean allowSharedUser;
 
     @Option(
             names = "--app-env",
@@ -156,10 +171,16 @@ final class AppOptions {
 
     private @Nullable AppUser appUser(String program) throws IOException {
         if (Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
-            return user == null ? AppUser.separate(program) : AppUser.parse(user);
+            return user == null ? AppUser.separate(program, userRecords) : AppUser.parse(user, userRecords);
         }
         if (user != null) {
             throw new IllegalArgumentException("--app-user needs the agent to run as root");
+        }
+        if (!allowSharedUser) {
+            throw new IllegalArgumentException(
+                    "only root can give each app a user of its own. Under this agent, apps could read"
+                            + " each other's state tokens and the agent's files. Run it as root, use --app-driver, or if the apps trust"
+                            + " each other, add --allow-shared-user");
         }
         return null;
     }
@@ -177,7 +198,11 @@ final class AppOptions {
                 if (!parts[0].matches("[A-Za-z_][A-Za-z0-9_]*")) {
                     throw new IllegalArgumentException("--app-env: '" + parts[0] + "' is not the name of a variable");
                 }
-                String value = parts.length == 2 ? parts[1] : System.getenv(entry);
+                String value = parts.length == 2 ? parts[1] : inherited(entry);
+                if (value != null && value.contains("\uFFFD")) {
+                    throw new IllegalArgumentException("--app-env: the value of " + parts[0]
+                            + " is not text in this locale; set LC_ALL=C.UTF-8, and give it in UTF-8");
+                }
                 if (value != null) {
                     environment.put(parts[0], value);
                 }
@@ -185,6 +210,12 @@ final class AppOptions {
         }
         environment.put("LAMPLIGHTER_BOX", box);
         return environment;
+    }
+
+    /** In a locale without letters beyond ASCII, the launcher sets LC_ALL for the JVM, and says what it was. */
+    private static @Nullable String inherited(String name) {
+        String before = name.equals("LC_ALL") ? System.getProperty("lamplighter.LC_ALL") : null;
+        return before == null ? System.getenv(name) : before.isEmpty() ? null : before;
     }
 
     /** Finds a program as a shell would, so that a mistake shows at start-up and not at the first wake. */

@@ -3,6 +3,7 @@ package lamplighter.box;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import lamplighter.box.apps.AppMetrics;
 import lamplighter.box.apps.BoxHealth;
 import lamplighter.box.apps.IdleCpu;
@@ -86,7 +87,11 @@ final class WakeOptions {
                 new TrafficThread(EventLoops.create("prepare", 1).next()));
         steps.killLeftovers().join();
         Preparer.Step step = (app, ended) -> {
-            var _ = steps.run(app, runner.asAppUser(app, 0)).thenAcceptAsync(ended, traffic);
+            try {
+                var _ = steps.run(app, runner.asAppUser(app)).thenAcceptAsync(ended, traffic);
+            } catch (IOException e) {
+                traffic.execute(() -> ended.accept(Optional.of("could not be given a user: " + e)));
+            }
         };
         return new Preparer(step, prepareLead, traffic);
     }

@@ -42,6 +42,7 @@ import lamplighter.node.HostPort;
 import lamplighter.node.Listening;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.transport.http.Limits;
 import lamplighter.transport.net.EventLoops;
 
 /**
@@ -52,7 +53,10 @@ public final class StateApi {
     private static final String PATH = "/v1/state";
     private static final String BEARER = "Bearer ";
     private static final byte[] NOTHING = new byte[0];
-    private static final int MAX_CONNECTIONS = 4096;
+
+    /** The relay may use most of the open-file limit, and the bucket and the guard need some. */
+    private static final int MAX_CONNECTIONS = Math.min(4096, Limits.percentOfDescriptors(10));
+
     private static final String NO_APP = "";
     private static final int IDLE_SECONDS = 120;
 

@@ -148,15 +148,24 @@ public final class GuardLink {
         }
     }
 
+    private int neverStarts(int run, Runner.Listener listener, String why) {
+        scheduler.execute(() -> listener.gone(run, Ending.other(why)));
+        return run;
+    }
+
     /** Returns the id of the new run. The listener is never called from within. */
     public int start(String app, int port, Map<String, String> environment, Runner.Listener listener) {
         do {
             lastRun = (lastRun + 1) % Run.ID_LIMIT;
         } while (runs.containsKey(lastRun));
-        var run = new Run(lastRun, app, port, requireNonNull(runner).asAppUser(app, port), environment);
         if (lost.isDone()) {
-            scheduler.execute(() -> listener.gone(run.id(), Ending.other("never started")));
-            return run.id();
+            return neverStarts(lastRun, listener, "never started");
+        }
+        Run run;
+        try {
+            run = new Run(lastRun, app, port, requireNonNull(runner).asAppUser(app), environment);
+        } catch (IOException e) {
+            return neverStarts(lastRun, listener, "could not be given a user: " + e);
         }
         runs.put(run.id(), new Entry(run, listener, new ArrayDeque<>()));
         pipe.send(new ToGuard.Start(run));

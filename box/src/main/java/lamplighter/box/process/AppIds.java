@@ -2,30 +2,38 @@ package lamplighter.box.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.UUID;
 
 /**
- * Gives each app a user id of its own. It follows from the app's name, so the files of one run are the next run's too,
- * also after a restart. Of two names that come to the same id, the later gets the next free one.
+ * Gives each app a user id of its own, for as long as the machine keeps its files. The search starts where the app's name
+ * points. An id is recorded before its first use, as a symbolic link to the name, which agents that share the folder cannot both make.
  */
-final class AppIds {
-    /** From here, 2^27 ids lie above those that systemd and shadow give to containers, and below 2^31. */
-    static final int FIRST = 0x7000_0000;
-
-    private static final int COUNT = 1 << 27;
-
-    /** Has one entry for each app that this agent has started or prepared. */
-    private final Map<Integer, String> appsById = new HashMap<>();
-
-    synchronized int of(String app) {
+record AppIds(Path folder, int first, int count) {
+    int of(String app) throws IOException {
         long hash = UUID.nameUUIDFromBytes(app.getBytes(UTF_8)).getLeastSignificantBits();
-        for (; ; hash++) {
-            int id = FIRST + Math.floorMod(hash, COUNT);
-            if (appsById.computeIfAbsent(id, _ -> app).equals(app)) {
+        for (int tried = 0; tried < count; tried++) {
+            int id = first + Math.floorMod(hash + tried, count);
+            if (claim(folder.resolve(Integer.toString(id)), Path.of(app))) {
                 return id;
             }
         }
+        throw new IOException("all %d user ids from %d are recorded in %s".formatted(count, first, folder));
+    }
+
+    private boolean claim(Path entry, Path app) throws IOException {
+        try {
+            Files.createSymbolicLink(entry, app);
+        } catch (FileAlreadyExistsException _) {
+            return Files.readSymbolicLink(entry).equals(app);
+        }
+        try (var entries = FileChannel.open(folder)) {
+            entries.force(true);
+        }
+        return true;
     }
 }

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.regex.Pattern;
 
 /**
  * Whom apps run as, under an agent that is root.
@@ -14,25 +17,37 @@ import java.util.function.IntSupplier;
  * <p>Linux shows a process's environment and memory only to those with the same user id <em>and</em> group id, or with
  * {@code CAP_SYS_PTRACE}. So either id keeps apps from each other's tokens there, but only a user id keeps them from
  * root's files.
+ *
+ * @param count how many ids there are, from {@code uid} on
+ * @param records the folder of {@link AppIds}
  */
-public record AppUser(Kind kind, int uid, int gid) {
+public record AppUser(Kind kind, int uid, int gid, int count, String records) {
+    /** From here, 2^27 ids lie above those that systemd and shadow give to containers, and below 2^31. */
+    private static final int FIRST_ID = 0x7000_0000;
+
+    private static final int IDS = 1 << 27;
+    private static final int IDS_FROM_A_BASE = 1 << 16;
+    private static final Pattern RANGE = Pattern.compile("([1-9][0-9]{0,8})\\+([1-9][0-9]{0,8})?");
+
     /** How the two ids become a run's. */
     public enum Kind {
         /** All apps share them. */
         SHARED,
-        /** The run's port is added to both; no two runs on a machine share a port. */
-        PER_PORT,
-        /** Both are the app's own, from {@link AppIds}. */
+        /** Both are the app's own. */
         PER_APP,
         /** Only the group id is the app's own. The user is root, without capabilities. */
         GROUP_PER_APP
     }
 
-    /** Reads an account's name or number, or {@code BASE+}. */
-    public static AppUser parse(String text) throws IOException {
-        if (text.matches("[1-9][0-9]{0,8}\\+?")) {
-            int id = Integer.parseInt(text.replace("+", ""));
-            return new AppUser(text.endsWith("+") ? Kind.PER_PORT : Kind.SHARED, id, id);
+    /** Reads an account's name or number, or {@code BASE+} with or without a count. */
+    public static AppUser parse(String text, Path records) throws IOException {
+        var range = RANGE.matcher(text);
+        if (range.matches()) {
+            int count = range.group(2) == null ? IDS_FROM_A_BASE : Integer.parseInt(range.group(2));
+            return recorded(Kind.PER_APP, Integer.parseInt(range.group(1)), count, records);
+        }
+        if (text.matches("[1-9][0-9]{0,8}")) {
+            return shared(text, text);
         }
         Process lookUp = new ProcessBuilder("getent", "passwd", "--", text).start();
         try (var output = lookUp.getInputStream()) {
@@ -40,14 +55,14 @@ public record AppUser(Kind kind, int uid, int gid) {
             if (fields.length < 4) {
                 throw new IllegalArgumentException("there is no user '" + text + "' on this machine");
             }
-            return new AppUser(Kind.SHARED, Integer.parseInt(fields[2]), Integer.parseInt(fields[3]));
+            return shared(fields[2], fields[3]);
         }
     }
 
     /** The default: a user for each app, unless the program is for root's eyes only. */
-    public static AppUser separate(String program) throws IOException {
+    public static AppUser separate(String program, Path records) throws IOException {
         for (Kind kind : List.of(Kind.PER_APP, Kind.GROUP_PER_APP)) {
-            var user = new AppUser(kind, 0, 0);
+            var user = recorded(kind, FIRST_ID, IDS, records);
             if (user.canRun(program)) {
                 return user;
             }
@@ -56,8 +71,22 @@ public record AppUser(Kind kind, int uid, int gid) {
                 + " read and execute " + program + ", or if this container lacks such ids, give --app-user");
     }
 
+    private static AppUser shared(String uid, String gid) {
+        return new AppUser(Kind.SHARED, Integer.parseInt(uid), Integer.parseInt(gid), 1, "");
+    }
+
+    private static AppUser recorded(Kind kind, int first, int count, Path records) {
+        try {
+            Files.createDirectories(
+                    records, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx--x--x")));
+        } catch (IOException e) {
+            throw new IllegalArgumentException("--app-user-dir: cannot make " + records + ": " + e, e);
+        }
+        return new AppUser(kind, first, first, count, records.toAbsolutePath().toString());
+    }
+
     private boolean canRun(String program) throws IOException {
-        var line = new ArrayList<>(commandLine(0, () -> AppIds.FIRST));
+        var line = new ArrayList<>(commandLine(uid));
         line.addAll(List.of("/bin/sh", "-c", "test -x \"$0\"", program));
         var check = new ProcessBuilder(line).redirectError(Redirect.DISCARD);
         check.environment().keySet().retainAll(List.of("PATH"));
@@ -69,21 +98,19 @@ public record AppUser(Kind kind, int uid, int gid) {
         return kind == Kind.GROUP_PER_APP || (kind == Kind.SHARED && uid == 0);
     }
 
-    /** The start of a command line that executes the rest under these ids, for good. */
-    List<String> commandLine(int port, IntSupplier appId) {
+    /** The start of a command line that executes the rest under that app's ids, for good. */
+    List<String> commandLine(String app) throws IOException {
+        return commandLine(kind == Kind.SHARED ? uid : new AppIds(Path.of(records), uid, count).of(app));
+    }
+
+    private List<String> commandLine(int id) {
         var line = new ArrayList<>(List.of("setpriv", "--clear-groups", "--no-new-privs"));
         line.addAll(
                 switch (kind) {
-                    case SHARED -> ids(uid, gid);
-                    case PER_PORT -> ids(uid + port, gid + port);
-                    case PER_APP -> ids(appId.getAsInt(), appId.getAsInt());
-                    case GROUP_PER_APP ->
-                        List.of("--regid=" + appId.getAsInt(), "--bounding-set=-all", "--inh-caps=-all");
+                    case SHARED -> List.of("--reuid=" + id, "--regid=" + gid);
+                    case PER_APP -> List.of("--reuid=" + id, "--regid=" + id);
+                    case GROUP_PER_APP -> List.of("--regid=" + id, "--bounding-set=-all", "--inh-caps=-all");
                 });
         return line;
-    }
-
-    private static List<String> ids(int uid, int gid) {
-        return List.of("--reuid=" + uid, "--regid=" + gid);
     }
 }

@@ -35,6 +35,7 @@ final class Linux {
     private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
     private static final MethodHandle PIPE2 = link("pipe2", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle GETENV = link("getenv", FunctionDescriptor.of(ADDRESS, ADDRESS));
+    private static final MethodHandle SETENV = link("setenv", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, JAVA_INT));
     private static final MethodHandle GETSID = link("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle GETPRIORITY =
             link("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
@@ -102,6 +103,15 @@ final class Linux {
                     text.set(JAVA_BYTE, i, (byte) '*');
                 }
             }
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Sets it for children to inherit. {@code /proc} goes on showing what the process was started with. */
+    static void setVariable(String name, String value) {
+        try (var arena = Arena.ofConfined()) {
+            SETENV.invokeExact(arena.allocateFrom(name), arena.allocateFrom(value), 1);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -3,6 +3,7 @@ package lamplighter.box.process;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,6 @@ public record RunnerSettings(
         long startTimeoutMillis,
         long stopTimeoutMillis) {
     private static final System.Logger LOG = System.getLogger(RunnerSettings.class.getName());
-    private static final AppIds APP_IDS = new AppIds();
 
     /** Which flag named the program. */
     public enum Kind {
@@ -41,9 +41,9 @@ public record RunnerSettings(
         }
     }
 
-    /** The start of a command line that executes the rest as the user of that run. In the agent only. */
-    public List<String> asAppUser(String app, int port) {
-        return user == null ? List.of() : user.commandLine(port, () -> APP_IDS.of(app));
+    /** The start of a command line that executes the rest as that app's user. In the agent only. */
+    public List<String> asAppUser(String app) throws IOException {
+        return user == null ? List.of() : user.commandLine(app);
     }
 
     /** Readies the guard's process to watch over these apps, and says how it will. */

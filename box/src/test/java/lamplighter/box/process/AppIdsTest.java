@@ -1,29 +1,38 @@
 package lamplighter.box.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import java.util.stream.IntStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AppIdsTest {
-    @Test
-    void appKeepsItsIdAfterARestart() {
-        var earlier = new AppIds();
-        earlier.of("blog.test");
+    @TempDir
+    Path records;
 
-        assertThat(new AppIds().of("shop.test")).isEqualTo(earlier.of("shop.test"));
+    @Test
+    void namesThatComeToOneIdKeepTheirOwnInWhateverOrderTheyWake() throws IOException {
+        var names = List.of("a.test", "b.test", "c.test", "d.test", "e.test", "f.test", "g.test", "h.test");
+        var given = new HashMap<String, Integer>();
+        for (String name : names) {
+            given.put(name, new AppIds(records, 100, names.size()).of(name));
+        }
+
+        assertThat(given.values()).containsExactlyInAnyOrder(100, 101, 102, 103, 104, 105, 106, 107);
+        for (String name : names.reversed()) {
+            assertThat(new AppIds(records, 100, names.size()).of(name)).isEqualTo(given.get(name));
+        }
     }
 
     @Test
-    void namesThatComeToOneIdAreStillKeptApart() {
-        var names = IntStream.range(0, 50_000).mapToObj(i -> "app-" + i).toList();
-        assertThat(names.stream().map(name -> new AppIds().of(name)).distinct().count())
-                .isLessThan(names.size());
+    void noIdIsGivenTwiceWhenTheyRunOut() throws IOException {
+        var ids = new AppIds(records, 100, 1);
+        ids.of("shop.test");
 
-        var ids = new AppIds();
-        var given = names.stream().map(ids::of).toList();
-
-        assertThat(given.stream().distinct().count()).isEqualTo(names.size());
-        assertThat(names.stream().map(ids::of).toList()).isEqualTo(given);
+        assertThatIOException().isThrownBy(() -> ids.of("blog.test")).withMessageContaining("are recorded");
     }
 }

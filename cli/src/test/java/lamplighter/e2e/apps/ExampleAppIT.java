@@ -64,8 +64,7 @@ class ExampleAppIT {
             List<Long> pids = probe.awaitRunning(
                     "shop.test", shop.at("/env/LAMPLIGHTER_GENERATION").asLong());
 
-            assertThat(shop.path("uid").asInt())
-                    .isEqualTo(200_000 + shop.at("/env/PORT").asInt());
+            assertThat(shop.path("uid").asInt()).isBetween(200_000, 265_535);
             assertThat(edge.served("blog.test").path("uid")).isNotEqualTo(shop.path("uid"));
             assertThat(box.terminate()).isZero();
             assertThat(pids).noneMatch(Probe::isAlive);

@@ -1,0 +1,117 @@
+package lamplighter.e2e.apps;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Whom apps run as. */
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class AppUsersIT {
+    /** The default ids of these two start at the same place. */
+    private static final List<String> APPS = List.of("app-5404.test", "app-9570.test");
+
+    @TempDir
+    Path dir;
+
+    private Cluster cluster;
+    private Daemon edge;
+    private Probe probe;
+
+    @BeforeEach
+    void aFleetWithNoBox() throws IOException {
+        cluster = Cluster.start(dir);
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can change a user");
+        cluster.ok("hosts", "add", APPS.getFirst(), APPS.getLast());
+        edge = cluster.edge("e");
+        probe = new Probe(dir);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void appsWhoseNamesHashAlikeKeepTheirUsersAcrossARestart() {
+        Daemon box = cluster.box("a", probe.boxFlags());
+        List<Integer> users = APPS.stream().map(this::userOf).toList();
+        assertThat(box.terminate()).isZero();
+
+        cluster.box("b", probe.boxFlags());
+
+        assertThat(users).doesNotHaveDuplicates();
+        assertThat(APPS.reversed().stream().map(this::userOf)).containsExactlyElementsOf(users.reversed());
+    }
+
+    @Test
+    void aUserFromABaseIsTheAppsOwnOnEveryPortAndInItsPrepareStep() throws IOException {
+        Path prepared = Files.createDirectory(dir.resolve("prepared"));
+        Files.setPosixFilePermissions(prepared, PosixFilePermissions.fromString("rwxrwxrwx"));
+        Path step = Files.writeString(dir.resolve("prepare"), "#!/bin/sh\n: >" + prepared + "/$LAMPLIGHTER_APP\n");
+        Files.setPosixFilePermissions(step, PosixFilePermissions.fromString("rwxr-xr-x"));
+        cluster.ok("cluster", "set", "rebalance=off");
+        String[] flags = probe.boxFlags("--app-user=200000+", "--app-prepare=" + step);
+        cluster.box("a", flags);
+        List<Integer> users = APPS.stream().map(this::userOf).toList();
+        cluster.box("b", flags);
+        cluster.awaitSettled(2);
+
+        // Preparing is only ever attempted, so the apps go to and fro until it has happened.
+        await().atMost(PATIENCE).until(() -> {
+            for (String box : List.of("a", "b")) {
+                cluster.ok("drain", box);
+                assertThat(APPS.reversed().stream().map(this::userOf)).containsExactlyElementsOf(users.reversed());
+                cluster.ok("undrain", box);
+            }
+            return APPS.stream().allMatch(app -> Files.exists(prepared.resolve(app)));
+        });
+
+        assertThat(users).doesNotHaveDuplicates().allMatch(user -> user >= 200_000 && user < 265_536);
+        for (int i = 0; i < APPS.size(); i++) {
+            assertThat(Files.getAttribute(prepared.resolve(APPS.get(i)), "unix:uid"))
+                    .isEqualTo(users.get(i));
+        }
+    }
+
+    @Test
+    void anAgentThatCannotKeepAppsApartRefusesUnlessAsked() {
+        var asNobody = List.of(
+                "env",
+                "LAMPLIGHTER_ALLOW_SHARED_USER=",
+                "setpriv",
+                "--reuid=54321",
+                "--regid=54321",
+                "--clear-groups",
+                "--inh-caps=+dac_read_search",
+                "--ambient-caps=+dac_read_search");
+
+        Daemon box = cluster.boxUnder(asNobody, "a", probe.boxFlags());
+
+        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+        assertThat(box.log()).contains("add --allow-shared-user");
+        assertThat(box.process().exitValue()).isEqualTo(2);
+    }
+
+    private int userOf(String app) {
+        JsonNode answer = edge.served(app);
+        return answer.path("uid").asInt();
+    }
+}
