@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Hostname;
@@ -151,22 +150,22 @@ final class Addition {
     /** Null unless the change is one. */
     private static @Nullable LargeMove largeMove(CatalogDraft draft, List<Assignment> due) {
         var from = new TreeSet<Integer>();
-        int served = 0;
+        var served = new ArrayList<Assignment>();
         for (Assignment assignment : due) {
             Row exact = draft.live(assignment.hostname());
             Row serving = exact != null ? exact : draft.wildcardOver(assignment.hostname());
             if (serving != null && serving.isLive() && !serving.app().equals(assignment.appOrDefault())) {
                 from.add(serving.slot());
-                served++;
+                served.add(assignment);
             }
         }
-        if (served == 0) {
+        if (served.isEmpty()) {
             return null;
         }
-        var move = new LargeMove(
-                served,
-                from,
-                draft.slotsFor(due.stream().map(Assignment::appOrDefault).collect(Collectors.toSet())));
+        Map<String, Integer> slots = draft.slotsFor(due);
+        var to = new TreeSet<Integer>();
+        served.forEach(assignment -> to.add(slots.get(assignment.appOrDefault())));
+        var move = new LargeMove(served.size(), from, to);
         return move.isLarge() ? move : null;
     }
 

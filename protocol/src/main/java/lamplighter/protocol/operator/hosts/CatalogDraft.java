@@ -11,8 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.catalog.Catalog;
@@ -400,13 +398,16 @@ final class CatalogDraft {
         return apps.get(name);
     }
 
-    /** The slots of these apps, if the new ones among them were the next to be made. */
-    SortedSet<Integer> slotsFor(Set<String> appNames) {
-        var slots = new TreeSet<Integer>();
+    /** The slot of each one's app, if they were the next to be added, in this order. */
+    Map<String, Integer> slotsFor(List<Assignment> assignments) {
+        var slots = new HashMap<String, Integer>();
         long next = appCount;
-        for (String name : appNames) {
+        for (Assignment assignment : assignments) {
+            String name = assignment.appOrDefault();
             App app = app(name);
-            slots.add(app != null ? app.leading.slot() : (int) (next++ % slotLimit));
+            if (!slots.containsKey(name)) {
+                slots.put(name, app != null ? app.leading.slot() : (int) (next++ % slotLimit));
+            }
         }
         return slots;
     }

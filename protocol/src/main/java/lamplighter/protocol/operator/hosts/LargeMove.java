@@ -19,6 +19,7 @@ import lamplighter.protocol.roster.Roster;
  * That is a forecast, and a wrong one costs only time: the commit that makes a hostname live sees to its floor.
  *
  * @param from the slots that serve them now
+ * @param to the slots that they go to
  */
 record LargeMove(int hostnames, SortedSet<Integer> from, SortedSet<Integer> to) {
     /** A change that touches fewer slots and hostnames than this is done well within a hold. */
@@ -46,6 +47,11 @@ record LargeMove(int hostnames, SortedSet<Integer> from, SortedSet<Integer> to) 
         }
     }
 
+    /** A round number, so that the next part of a split file finds the slots high enough. */
+    private static long floorAbove(long generation) {
+        return (generation / HEADROOM + 2) * HEADROOM;
+    }
+
     CompletableFuture<Void> prepare(Session session, CatalogWriter writer, Progress progress) {
         var slots = new Slots(session, progress);
         var others = new TreeSet<>(to);
@@ -59,8 +65,8 @@ record LargeMove(int hostnames, SortedSet<Integer> from, SortedSet<Integer> to) 
                         "",
                         Progress.NONE,
                         slot -> slots.read(slot)
-                                .thenAccept(stored -> floor[0] =
-                                        Math.max(floor[0], stored.binding().generation() + HEADROOM))))
+                                .thenAccept(stored -> floor[0] = Math.max(
+                                        floor[0], floorAbove(stored.binding().generation())))))
                 .thenCompose(_ -> new Orders(session, progress)
                         .give(List.copyOf(others), new Binding.Order(floor[0], 0, new TreeMap<>())))
                 .thenRun(() -> writer.noteRaised(others, floor[0]));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.TestCluster;
@@ -52,6 +53,20 @@ class HeldRequestsTest {
                 .containsOnly(Binding.key(0));
         assertThat(cluster.serving("a399.example").generation())
                 .isGreaterThan(binding(0).generation() - 1);
+    }
+
+    @Test
+    void oneMovingNameDisturbsNoAppThatOnlyGetsANewOne() {
+        cluster.add(TestCluster.numbered("a", 400));
+        cluster.add("*.w.test", "wild");
+        cluster.startBoxes("a");
+        var file = new ArrayList<>(List.of(new Assignment("shop.w.test", null)));
+        IntStream.range(0, 400).forEach(n -> file.add(new Assignment("www" + n + ".test", "a" + n + ".example")));
+
+        cluster.add(file);
+        cluster.settle();
+
+        assertThat(IntStream.range(0, 400).mapToObj(this::binding)).allMatch(binding -> binding.generation() == 1);
     }
 
     @Test
