@@ -35,7 +35,7 @@ final class CommitConfirmer {
     /** Runs the task at once, or after a read of the roster. If that shows damage or a recovery, the holding is over first. */
     void check(ConditionalWrite.Landed landed, Runnable then) {
         if (ifMatchMayCreate || follower.mayHaveMissedRecovery(landed.now())) {
-            context.permits().await(() -> follower.refresh(then));
+            context.permits().await(() -> new RosterCheck(context, follower, then).start());
         } else {
             then.run();
         }

@@ -11,6 +11,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.cluster.Timings;
@@ -89,6 +90,11 @@ public final class RosterFollower {
 
     public @Nullable RosterHead head() {
         return head;
+    }
+
+    /** Whether the entry is the roster, in the version that this node has and trusts. */
+    public boolean isAt(ListResult.Entry entry) {
+        return entry.key().equals(RosterHead.KEY) && entry.tag().equals(tag) && damage() == null;
     }
 
     /** The store's clock in its latest reply. For records and messages, never for a decision. */

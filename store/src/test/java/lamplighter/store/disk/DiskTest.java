@@ -138,7 +138,11 @@ class DiskTest {
 
     @Test
     void aDamagedTableDoesNotHideTheBuckets() throws IOException {
-        writeObjects();
+        try (var disk = Disk.open(directory)) {
+            for (int i = 0; i < 200; i++) { // They fill several blocks, so that nothing else reads the first.
+                disk.createBucket(i + "-".repeat(60), 0);
+            }
+        }
         Disk.open(directory).close(); // Turns the log into a table.
         flip(largest(".sst"), 10);
 
