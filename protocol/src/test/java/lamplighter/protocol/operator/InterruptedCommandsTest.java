@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,25 +17,35 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.CutPath;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.operator.apps.AppMove;
 import lamplighter.protocol.operator.apps.AppRestart;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
+import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.roster.Change;
+import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts each command off at each of its calls to the bucket in turn, before that call lands and after. */
 class InterruptedCommandsTest {
@@ -49,7 +60,15 @@ class InterruptedCommandsTest {
     record Case(
             Function<Context, CompletableFuture<?>> command,
             @Nullable Consumer<TestCluster> next,
-            Function<TestCluster, Object> more) {
+            Function<TestCluster, Object> more,
+            Consumer<TestCluster> before) {
+        Case(
+                Function<Context, CompletableFuture<?>> command,
+                @Nullable Consumer<TestCluster> next,
+                Function<TestCluster, Object> more) {
+            this(command, next, more, _ -> {});
+        }
+
         Case(Function<Context, CompletableFuture<?>> command, @Nullable Consumer<TestCluster> next) {
             this(command, next, _ -> "");
         }
@@ -113,6 +132,20 @@ class InterruptedCommandsTest {
                                 context -> AppMove.run(context, SHOP, "b", LIMIT, Progress.NONE),
                                 null,
                                 c -> c.tenuresOf("b").contains(c.serving(SHOP)))),
+                named(
+                        "confirm-down",
+                        new Case(
+                                context -> Confirmation.confirmDown(context, List.of("lost")),
+                                null,
+                                c -> c.status().roster().unconfirmed(),
+                                InterruptedCommandsTest::loseARider)),
+                named(
+                        "cluster upgrade",
+                        new Case(
+                                context -> FormatUpgrade.now(context, false),
+                                null,
+                                c -> stored(c.world).format(),
+                                InterruptedCommandsTest::goBackToFormat1)),
                 named("recover", new Case(context -> Recovery.run(context, true, Progress.NONE), null)));
     }
 
@@ -124,6 +157,7 @@ class InterruptedCommandsTest {
     @MethodSource("commands")
     void aCommandThatIsKilledAndRepeatedHasTheSameResult(Case tried) {
         TestCluster undisturbed = fleet();
+        tried.before().accept(undisturbed);
         undisturbed.world.await(tried.command().apply(undisturbed.context));
         Object expected = List.of(result(undisturbed), tried.more().apply(undisturbed));
 
@@ -158,6 +192,34 @@ class InterruptedCommandsTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anInitThatIsKilledAndRepeatedMakesOneWholeCluster(boolean lands) {
+        for (int call = 0; ; call++) {
+            var world = new TestWorld(1);
+            var path = new CutPath(world, call, lands, false);
+            var first = Init.run(path.context(), 4);
+            world.runUntil(() -> path.isCut() || first.isDone());
+            if (!path.isCut()) {
+                assertThat(call).isPositive();
+                return;
+            }
+            path.kill();
+            world.runFor(Duration.ofMillis(100));
+
+            String id = world.await(Init.run(world.context("again"), 4)).cluster();
+
+            assertThat(stored(world).id()).isEqualTo(id);
+            assertThat(world.await(ClusterSettings.show(world.context("show")))
+                            .catalog()
+                            .slotLimit())
+                    .isEqualTo(4);
+            assertThat(world.keys(""))
+                    .as("call %d", call)
+                    .containsExactlyElementsOf(new TestCluster(1, 4).world.keys(""));
+        }
+    }
+
     private record Where(int call, boolean lands) {}
 
     private interface Sequel {
@@ -168,6 +230,7 @@ class InterruptedCommandsTest {
         for (int call = 0; ; call++) {
             for (boolean lands : List.of(false, true)) {
                 TestCluster cluster = fleet();
+                tried.before().accept(cluster);
                 var path = new CutPath(cluster.world, call, lands, fromFirstPut);
                 CompletableFuture<?> command = tried.command().apply(path.context());
                 cluster.world.runUntil(() -> path.isCut() || command.isDone());
@@ -225,6 +288,27 @@ class InterruptedCommandsTest {
         assertThat(catalog.rows().filter(Row::isLive))
                 .hasSize((int) cluster.head().hostnames());
         return result;
+    }
+
+    private static Cluster stored(TestWorld world) {
+        return Json.decode(world.body(Cluster.KEY), Cluster.class).orElseThrow();
+    }
+
+    private static void goBackToFormat1(TestCluster cluster) {
+        cluster.world.store(
+                Cluster.KEY, Json.encode(new Cluster(1, stored(cluster.world).id())));
+        cluster.world.erase(CatalogHead.COPY_KEY);
+        cluster.world.erase(RosterChoices.KEY);
+    }
+
+    private static void loseARider(TestCluster cluster) {
+        var rider = new Departure(99, "lost", "lost-1", 1, new StoreTime(0), "it fell silent", WitnessTerm.UNKNOWN);
+        cluster.world.await(Session.once(
+                cluster.context,
+                session -> session.roster()
+                        .thenCompose(_ -> session.amendRoster(
+                                _ -> Optional.of(Change.ofMembers(List.of(rider), List.of(), new TreeMap<>()))))));
+        assertThat(cluster.status().roster().unconfirmed()).hasSize(1);
     }
 
     private static void newCustomer(TestCluster cluster, String hostname) {

@@ -1,0 +1,17 @@
+# F112: an export with a wildcard over a public suffix cannot be imported
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** Release 0.3.0 accepted `*.co.uk`. Later releases serve and export it, and after an empty disk the import of
+that export is refused, with its line.
+
+**Cause.** Such a wildcard is refused unless the catalog has it already.
+
+**Fix.** Not fixed. Two promises meet: an export can be imported, and such a wildcard is refused. An empty catalog cannot tell
+that file from one that a person typed. The refusal loses nothing, and the file imports once the line is removed.
+
+**Tried and weighed.** A mark in the export could be typed as easily, and would change a format that scripts read.
+
+**Test.** None.
+
+**Cost.** None.
