@@ -1,5 +1,6 @@
 package lamplighter.node;
 
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.System.Logger.Level;
@@ -23,6 +24,8 @@ public final class Logs {
 
     private static volatile Settings settings = new Settings(LogFormat.TEXT, Level.INFO, Clock.systemUTC());
 
+    private static volatile @Nullable PrintStream library;
+
     private Logs() {}
 
     /** Libraries log only their warnings and errors. */
@@ -33,6 +36,20 @@ public final class Logs {
         root.setLevel(java.util.logging.Level.WARNING);
         root.addHandler(new Bridge());
         OURS.setLevel(java.util.logging.Level.parse(Integer.toString(level.getSeverity())));
+    }
+
+    /** For a node inside another's program, whose standard error and other loggers stay as they are. */
+    public static synchronized void installForLibrary() {
+        if (library == null) {
+            library = UnblockedLog.stream();
+            OURS.setUseParentHandlers(false);
+            OURS.addHandler(new Bridge());
+        }
+    }
+
+    /** Gives the lines that wait a moment to be written. */
+    public static void flush() {
+        UnblockedLog.finish();
     }
 
     static void event(String node, Event event, String message) {
@@ -46,7 +63,8 @@ public final class Logs {
     private static void write(Level level, @Nullable String node, String event, String message) {
         Settings now = settings;
         if (level.getSeverity() >= now.level().getSeverity()) {
-            System.err.println(now.format().line(now.clock().instant(), level, node, event, message));
+            Objects.requireNonNullElse(library, System.err)
+                    .println(now.format().line(now.clock().instant(), level, node, event, message));
         }
     }
 

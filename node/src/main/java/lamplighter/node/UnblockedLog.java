@@ -1,6 +1,7 @@
 package lamplighter.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -16,31 +18,39 @@ import java.util.concurrent.atomic.AtomicLong;
  * 1,024 lines are waiting, further ones are dropped, and counted in the log once it moves again.
  */
 final class UnblockedLog extends OutputStream {
-    private static final byte[] END = new byte[0];
+    private static final byte[] MARK = new byte[0];
     private static final Duration LAST_WORDS = Duration.ofMillis(500);
-    private static final UnblockedLog LOG = new UnblockedLog(System.err);
+    private static final UnblockedLog LOG = over(System.err);
+    private static final PrintStream STREAM = new PrintStream(LOG, false, UTF_8);
 
     private final BlockingQueue<byte[]> lines = new LinkedBlockingQueue<>(1024);
     private final AtomicLong dropped = new AtomicLong();
-    private final Thread writer;
+    private final Semaphore marksReached = new Semaphore(0);
 
-    private UnblockedLog(PrintStream target) {
-        writer = Thread.ofPlatform().daemon().name("log").unstarted(() -> copyTo(target));
+    private UnblockedLog() {}
+
+    private static UnblockedLog over(PrintStream target) {
+        var log = new UnblockedLog();
+        Thread.ofPlatform().daemon().name("log").start(() -> log.copyTo(target));
+        return log;
     }
 
-    static synchronized void install() {
-        if (!LOG.writer.isAlive()) {
-            LOG.writer.start();
-            System.setErr(new PrintStream(LOG, false, UTF_8));
-            Runtime.getRuntime().addShutdownHook(new Thread(UnblockedLog::finish));
-        }
+    static PrintStream stream() {
+        return STREAM;
     }
 
-    /** For a process that is ending: gives the waiting lines, if any, a moment to be written. */
+    /** For a process of our own: all that it writes to standard error comes here. */
+    static void install() {
+        System.setErr(STREAM);
+        Runtime.getRuntime().addShutdownHook(new Thread(UnblockedLog::finish));
+    }
+
+    /** For a node that is ending: gives the waiting lines, if any, a moment to be written. */
     static void finish() {
-        LOG.lines.offer(END);
+        LOG.marksReached.drainPermits();
+        LOG.lines.offer(MARK);
         try {
-            LOG.writer.join(LAST_WORDS.toMillis());
+            var _ = LOG.marksReached.tryAcquire(LAST_WORDS.toMillis(), MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -48,10 +58,13 @@ final class UnblockedLog extends OutputStream {
 
     private void copyTo(PrintStream target) {
         try {
-            for (byte[] line = lines.take(); line.length > 0; line = lines.take()) {
+            while (true) {
+                byte[] line = lines.take();
                 target.writeBytes(line);
                 target.flush();
-                if (lines.isEmpty() && dropped.get() > 0) {
+                if (line.length == 0) {
+                    marksReached.release();
+                } else if (lines.isEmpty() && dropped.get() > 0) {
                     System.getLogger("lamplighter.log")
                             .log(
                                     Level.WARNING,

@@ -18,6 +18,7 @@ import lamplighter.box.apps.Preparer;
 import lamplighter.box.apps.StartQueue;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.node.HostPort;
+import lamplighter.node.Logs;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.s3.AwsEnvironment;
 import lamplighter.s3.Dialect;
@@ -105,6 +106,7 @@ public final class EmbeddedBox implements AutoCloseable {
             admin.close();
         }
         var _ = loops.shutdownGracefully(0, 1, SECONDS);
+        Logs.flush();
     }
 
     /** The options of {@code lamplighter box} that apply, with the same defaults. Bad values throw {@link IllegalArgumentException}. */
@@ -208,6 +210,7 @@ public final class EmbeddedBox implements AutoCloseable {
                     Clock.systemUTC(),
                     timeouts,
                     AgentSettings.DEFAULT_MAX_REQUESTS);
+            Logs.installForLibrary();
             EventLoopGroup loops = EventLoops.create("traffic", 1);
             var traffic = new TrafficThread(loops.next());
             var agent = new Agent(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.spi.ToolProvider;
@@ -63,19 +64,43 @@ class LibraryIT {
         }
     }
 
+    @Test
+    void aLogThatNobodyReadsHoldsUpNoOtherApp() throws IOException {
+        Path source = Files.writeString(dir.resolve("Host.java"), """
+                void main(String[] arguments) throws Exception {
+                    lamplighter.box.embed.EmbeddedBox.builder("s3://fleet", "a", "p").endpoint(arguments[0]).start(app -> exchange -> {
+                        if (app.app().equals("buggy.test")) throw new IllegalStateException("x".repeat(100_000));
+                        exchange.sendResponseHeaders(200, 2);
+                        exchange.getResponseBody().write("{}".getBytes());
+                    });
+                    Thread.currentThread().join();
+                }
+                """);
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "buggy.test", "shop.test");
+            Daemon edge = cluster.edge("e");
+            Process host = java(JARS.resolve("lamplighter.jar").toString(), source.toString(), cluster.endpoint())
+                    .start();
+            try {
+                edge.awaitReply("buggy.test", reply -> reply.statusCode() == 502);
+
+                assertThat(edge.served("shop.test")).isEmpty();
+            } finally {
+                host.destroyForcibly();
+            }
+        }
+    }
+
+    private static ProcessBuilder java(String classPath, String... arguments) {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        var builder = new ProcessBuilder(java, "--enable-native-access=ALL-UNNAMED", "-cp", classPath);
+        builder.command().addAll(List.of(arguments));
+        return builder;
+    }
+
     private Daemon startExample(Cluster cluster, String name, String classPath) throws IOException {
         Path log = dir.resolve(name + ".log");
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        var command = List.of(
-                java,
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                dir + ":" + classPath,
-                "example.CounterBox",
-                "s3://fleet",
-                cluster.endpoint(),
-                name);
-        Process process = new ProcessBuilder(command)
+        Process process = java(dir + ":" + classPath, "example.CounterBox", "s3://fleet", cluster.endpoint(), name)
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
