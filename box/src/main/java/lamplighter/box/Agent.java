@@ -25,6 +25,7 @@ import lamplighter.node.admin.AdminServer;
 import lamplighter.node.doctor.StoreCheck;
 import lamplighter.protocol.box.Box;
 import lamplighter.protocol.box.Gate;
+import lamplighter.protocol.box.Memory;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.roster.Roster;
@@ -60,12 +61,18 @@ public final class Agent implements AutoCloseable {
         App.Factory create(AppMetrics metrics, Supplier<Gate> gate) throws IOException;
     }
 
+    /** A box with no data folder, which remembers nothing of the bucket over a restart. */
+    public Agent(AgentSettings settings, TrafficThread traffic, @Nullable GuardLink guard, AppKind kind)
+            throws IOException {
+        this(settings, traffic, guard, kind, Memory.NONE);
+    }
+
     /**
      * Opens the port for edges. Nothing is written to the bucket until {@link #start}.
      *
      * @param guard null if the apps run inside this process
      */
-    public Agent(AgentSettings settings, TrafficThread traffic, @Nullable GuardLink guard, AppKind kind)
+    Agent(AgentSettings settings, TrafficThread traffic, @Nullable GuardLink guard, AppKind kind, Memory memory)
             throws IOException {
         this.settings = settings;
         node = new Node(Role.BOX, settings.name(), settings.bucket(), settings.wallClock());
@@ -86,7 +93,7 @@ public final class Agent implements AutoCloseable {
                 (key, verdict) -> made.join().edges().check(key, verdict),
                 link -> made.join().accept(link));
         Profile profile = settings.profile(port.listen(settings.listen().resolve()), identity.fingerprint());
-        box = new Box(node.context(), profile, apps);
+        box = new Box(node.context(), profile, apps, memory);
         made.complete(box);
         BoxHealth health = factory.boxHealth();
         if (health != null) {

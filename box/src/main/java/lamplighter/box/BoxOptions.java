@@ -64,7 +64,12 @@ final class BoxOptions {
             description = "This box's share of the apps, relative to the others (default: 1).")
     private double weight = 1;
 
-    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds nothing that cannot be lost.")
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description =
+                    "Holds nothing that cannot be lost. By it a restarted box tells that the bucket was restored.")
     private Path data;
 
     @Mixin
@@ -156,7 +161,9 @@ final class BoxOptions {
     /** An agent with its ports open and its health checked, which has yet to start. */
     Agent open(TrafficThread traffic, @Nullable GuardLink guard, Agent.AppKind kind) throws IOException {
         AdminServer server = admin.server();
-        var agent = new Agent(settings(), traffic, guard, kind);
+        var memory = new MemoryFile(data);
+        Runtime.getRuntime().addShutdownHook(new Thread(memory::flush));
+        var agent = new Agent(settings(), traffic, guard, kind, memory);
         agent.serveAdmin(server);
         healthCommand()
                 .map(program ->

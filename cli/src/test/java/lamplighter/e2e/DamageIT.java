@@ -45,6 +45,26 @@ class DamageIT {
     }
 
     @Test
+    void aBoxThatWasStoppedThroughARestoreRemembersTheNewerBucket() throws IOException {
+        cluster.store().kill();
+        Path backup = copy(cluster.storeDisk(), dir.resolve("backup"));
+        cluster.startStore();
+        long forgotten = generation(edge.served(SHOP));
+        edge.increment(SHOP);
+        edge.kill();
+        assertThat(box.terminate()).isZero();
+
+        swapDisk(backup);
+        box = cluster.box("a");
+        edge = cluster.edge("edge");
+
+        assertStopped();
+        assertThat(box.log()).contains("since this node last ran");
+        cluster.ok("recover");
+        assertServedAbove(forgotten, 1);
+    }
+
+    @Test
     void theStoreComesBackWithAnOldDisk() throws IOException {
         cluster.store().kill();
         Path backup = copy(cluster.storeDisk(), dir.resolve("backup"));
