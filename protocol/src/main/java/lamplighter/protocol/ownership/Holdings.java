@@ -111,8 +111,9 @@ public final class Holdings {
         return held.values();
     }
 
+    /** Never once a rollback is found: a drain that ended before the next task would drop the proof with the incarnation. */
     public boolean isEmpty() {
-        return held.isEmpty() && claims.isEmpty();
+        return held.isEmpty() && claims.isEmpty() && !reads.hasFoundRollback();
     }
 
     /** Whether nothing is being claimed here, and the rest of the fleet is about done too. */

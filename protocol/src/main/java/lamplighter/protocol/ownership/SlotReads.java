@@ -22,6 +22,7 @@ final class SlotReads {
     private final RosterFollower follower;
     private final Map<Integer, SeenBinding> seen;
     private final Map<Integer, StoreTime> lostAt = new HashMap<>();
+    private boolean foundRollback;
 
     /** @param seen the newest version of each binding that this box has seen since the last recovery */
     SlotReads(Context context, RosterFollower follower, Map<Integer, SeenBinding> seen) {
@@ -40,6 +41,10 @@ final class SlotReads {
 
     boolean isLost(int slot) {
         return lostAt.containsKey(slot);
+    }
+
+    boolean hasFoundRollback() {
+        return foundRollback;
     }
 
     void wrote(Binding binding) {
@@ -75,6 +80,7 @@ final class SlotReads {
 
     /** Halts the fleet, once the caller has finished its step. */
     void wentBack(int slot, String how) {
+        foundRollback = true;
         context.scheduler().execute(() -> follower.distrust(Binding.key(slot) + " went back " + how));
     }
 }

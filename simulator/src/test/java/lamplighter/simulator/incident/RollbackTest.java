@@ -12,6 +12,8 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +68,33 @@ class RollbackTest extends Incident {
         runUntil(() -> !owner.process().isAlive());
         assertThat(owner.agent().box().drainMetDamage()).isTrue();
         runFor(5);
+        itIsHaltedUntilRecovered();
+    }
+
+    /** After a stall, the drain's next step and the task that acts on the proof are both due, in either order. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void aDrainDoesNotEndBetweenTheProofAndTheHalt(int secondsLater) {
+        runFor(secondsLater);
+        BoxMachine owner = owner();
+        String key = Binding.key(shop().slot());
+        StoredObject earlier = fleet.store().table().peek(key);
+        post();
+        runUntil(() -> owner.agent().apps().running().isEmpty()); // So that the release finds it, and no last commit.
+        fleet.store().table().putBack(key, earlier);
+        fleet.watch(new Observer() {
+            @Override
+            public void reported(Machine machine, Event event, String message) {
+                if (machine == owner && event == Event.RELEASED) {
+                    owner.pause(seconds(0.3));
+                }
+            }
+        });
+
+        owner.terminate(() -> {});
+        runUntil(() -> !owner.process().isAlive());
+        runFor(5);
+
         itIsHaltedUntilRecovered();
     }
 
