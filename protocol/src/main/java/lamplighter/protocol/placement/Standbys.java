@@ -15,6 +15,8 @@ import lamplighter.protocol.roster.Roster;
  *
  * <p>A standby that goes silent too opens the slot to all, so a chain of dying heirs is at most two long. None of this can
  * take a slot from a member (rule 9), so a false alarm costs only the reads.
+ *
+ * <p>A standby holds what it has claimed for as long as it is named, so one that must give its slots up is replaced too.
  */
 public final class Standbys {
     /** Of the spare rate, for the standbys to read the roster in. Beyond that, slots get none. */
@@ -39,23 +41,25 @@ public final class Standbys {
         long room = roster.members().size() - silent.size() <= affordable
                 ? Long.MAX_VALUE
                 : (long) affordable - roster.standbysSince(Roster.EMPTY).count();
+        List<Member> able = fitness.lastResort().stream()
+                .filter(overdue.or(suspect).negate())
+                .filter(member -> !fitness.leaving().contains(member.number()))
+                .toList();
         IntStream.Builder pairs = IntStream.builder();
         IntStream.Builder needy = IntStream.builder();
         for (int slot = 0; slot < roster.slots(); slot++) {
             int number = roster.standbyNumber(slot);
             Member heir = number == 0 ? null : roster.heir(slot);
             Member standby = number == 0 ? null : roster.member(number);
-            if (heir != null && !overdue.test(heir)) {
+            boolean standbyLeaves = fitness.leaving().contains(number);
+            if ((heir != null && !overdue.test(heir)) || (standbyLeaves && able.isEmpty())) {
                 pairs.add(slot).add(0);
             } else if (silent.contains(roster.heirNumber(slot))
-                    && (standby == null || overdue.test(standby))
+                    && (standby == null || standbyLeaves || overdue.test(standby))
                     && (number != 0 || room-- > 0)) {
                 needy.add(slot);
             }
         }
-        List<Member> able = fitness.lastResort().stream()
-                .filter(overdue.or(suspect).negate())
-                .toList();
         int[] placed = Placement.place(roster, able, needy.build().toArray());
         for (int i = 0; i < placed.length; i += 2) {
             pairs.add(placed[i]).add(roster.standbyNumber(placed[i]) == 0 ? placed[i + 1] : -placed[i + 1]);

@@ -8,10 +8,13 @@ import java.util.Set;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.store.StoreQuirk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Heirs that live, and are held up. The budgets are small, so that a few boxes are paced as a large fleet is. */
 class LateClaimsTest extends Incident {
@@ -34,6 +37,28 @@ class LateClaimsTest extends Incident {
 
         runFor(30);
         assertThat(count(Event.RELEASED)).as("a slow box keeps what it has").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aStandbyThatIsDrainedGivesUpWhatItTookForASlowHeir(int boxes) {
+        open(boxes, 1, 60, Settings.DEFAULT);
+        BoxMachine slow = fleet.boxes().getFirst();
+        slow.uplink().slow(seconds(2.2), FOR_GOOD);
+        runFor(15);
+        fleet.boxes().get(1).terminate(() -> {});
+        runFor(30);
+        Roster roster = history.roster();
+        int slot = roster.standbysSince(Roster.EMPTY)
+                .filter(named -> history.owner(named).agent().machine() != slow)
+                .findFirst()
+                .orElseThrow();
+        BoxMachine standby = history.owner(slot).agent().machine();
+
+        complete(fleet.operator().drain(standby.name()));
+
+        assertThat(serves(standby)).isFalse();
+        everythingIsServed();
     }
 
     @Test
