@@ -18,7 +18,7 @@ final class SupersededBeats {
             runs.put(first, last);
         }
         if (runs.size() > RUNS_KEPT) {
-            runs.pollFirstEntry();
+            runs.remove(runs.higherKey(0L)); // A warden may put a stand-in with number 0 there at any age.
         }
     }
 
