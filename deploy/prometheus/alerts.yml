@@ -10,7 +10,7 @@ groups:
           summary: A hostname has been dark for over a minute. See `lamplighter hosts list --dark`.
 
       - alert: LamplighterDamage
-        expr: sum(increase(lamplighter_events_total{event=~"damage_found|slot_damaged|bucket_unusable"}[10m])) > 0
+        expr: sum(increase(lamplighter_events_total{event=~"damage_found|slot_damaged|slot_restored|bucket_unusable"}[10m])) > 0
         labels: {severity: page}
         annotations:
           summary: The bucket lost or corrupted an object. Read the nodes' logs before `lamplighter recover`.
