@@ -83,7 +83,7 @@ final class Drain {
         if (judgedEpoch != roster.epoch()) {
             judgedEpoch = roster.epoch();
             othersFirst = ShutdownQueue.mustWait(roster, member);
-            heirsExist = !Fitness.of(roster, _ -> false).fit().isEmpty();
+            heirsExist = !Fitness.of(roster, _ -> false).lastResort().isEmpty();
         }
         return othersFirst && (heirsExist || context.bucketHealth().strained(context.now()));
     }

@@ -5,8 +5,10 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names heirs for the slots that need one: rendezvous hashing with bounded loads. Each slot goes to the box that it ranks
@@ -19,7 +21,6 @@ public final class Placement {
 
     /** Pairs of a slot and its new heir's number. A standby that is still fit takes the place of an heir that has left. */
     public static int[] heirs(Roster roster, Fitness fitness) {
-        boolean somewhereToGo = !fitness.fit().isEmpty();
         Set<Integer> able = fitness.lastResort().stream().map(Member::number).collect(Collectors.toSet());
         IntStream.Builder promoted = IntStream.builder();
         IntStream.Builder unplaced = IntStream.builder();
@@ -27,12 +28,19 @@ public final class Placement {
             boolean gone = roster.heir(slot) == null;
             if (gone && able.contains(roster.standbyNumber(slot))) {
                 promoted.add(slot).add(roster.standbyNumber(slot));
-            } else if (gone || (somewhereToGo && fitness.leaving().contains(roster.heirNumber(slot)))) {
+            } else if (gone || givesUpSlots(roster.heir(slot), fitness)) {
                 unplaced.add(slot);
             }
         }
         int[] placed = place(roster, fitness.lastResort(), unplaced.build().toArray());
         return IntStream.concat(promoted.build(), IntStream.of(placed)).toArray();
+    }
+
+    /** A box that is shutting down releases its slots whether or not a fit one can take them. Others serve on. */
+    private static boolean givesUpSlots(@Nullable Member heir, Fitness fitness) {
+        return heir != null
+                && fitness.leaving().contains(heir.number())
+                && (heir.state() == BoxState.DRAINING || !fitness.fit().isEmpty());
     }
 
     /** Pairs of each slot and the number of one of those members. A standby's slots count towards its load. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -12,6 +13,27 @@ import org.junit.jupiter.api.Test;
 
 /** Moves that an owner delays, declines or asks for. */
 class PlannedMoveTest extends Incident {
+    @Test
+    void aBoxThatShutsDownHandsOverToOneOnProbationIfThereIsNoOther() {
+        open(2, 1, 8, Settings.DEFAULT);
+        BoxMachine crashing = allBut(owner()).getFirst();
+        for (int crash = 0; crash < 2; crash++) {
+            crashing.kill();
+            crashing.start();
+            runFor(5);
+        }
+        assertThat(history.roster().named(crashing.name()).state()).isEqualTo(BoxState.PROBATION);
+        BoxMachine stopping = owner();
+
+        stopping.terminate(() -> {});
+        runUntil(() -> heir() != stopping);
+
+        assertThat(history.roster().named(stopping.name()))
+                .as("it is still a member")
+                .isNotNull();
+        assertThat(heir()).isEqualTo(crashing);
+    }
+
     @Test
     void aDrainingBoxServesUntilAQuietMomentWhileItsHeirPrepares() {
         open(3, 1);
