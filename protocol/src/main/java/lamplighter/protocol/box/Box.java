@@ -261,7 +261,10 @@ public final class Box {
         context.report(
                 drained == null ? Event.DIED : Event.LEFT, "incarnation %s is over: %s".formatted(ended.id(), cause));
         apps.killAll(() -> context.scheduler().execute(() -> {
-            past = Stream.concat(Stream.of(ended.id()), past.stream().limit(3)).toList();
+            past = Stream.of(Stream.of(ended.id()), past.stream().limit(3), NameClaim.awaited(past, follower.roster()))
+                    .flatMap(ids -> ids)
+                    .distinct()
+                    .toList();
             if (drained == null) {
                 killing = false;
                 polling.poll();

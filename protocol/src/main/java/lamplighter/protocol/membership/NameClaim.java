@@ -12,6 +12,7 @@ import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
@@ -47,6 +48,14 @@ public final class NameClaim {
         this.ownPast = ownPast;
         this.roster = roster;
         this.vacant = vacant;
+    }
+
+    /** Those that the roster does not know to have stopped. Their agent may be the only one that can say so. */
+    public static Stream<String> awaited(List<String> incarnations, Roster roster) {
+        return Stream.concat(
+                        roster.members().stream().map(Member::incarnation),
+                        roster.unconfirmed().stream().map(Departure::incarnation))
+                .filter(incarnations::contains);
     }
 
     public void look() {
@@ -108,9 +117,11 @@ public final class NameClaim {
     private void vacate(@Nullable ETag tag, List<String> sealed, @Nullable String cause, int strikes) {
         vacant.accept(new Vacancy(
                 tag,
-                Stream.concat(
+                Stream.of(
                                 sealed.stream().limit(FOLLOWS_KEPT),
-                                ownPast.stream().limit(1))
+                                ownPast.stream().limit(1),
+                                awaited(ownPast, roster.get()))
+                        .flatMap(ids -> ids)
                         .distinct()
                         .toList(),
                 cause,

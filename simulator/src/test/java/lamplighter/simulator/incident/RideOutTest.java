@@ -149,6 +149,21 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void anAgentThatNeedsManyTriesToRejoinStillSaysThatItsOldLifeHasStopped() {
+        BoxMachine box = openRiding();
+        splitOff(box, seconds(200));
+        runFor(190);
+        assertThat(history.roster().unconfirmed()).hasSize(1);
+        fleet.edges().forEach(Machine::kill);
+        fleet.edges().forEach(Machine::start);
+        box.uplink().delayRequests("put ", FOR_GOOD, seconds(140));
+        runFor(140);
+
+        assertThat(runUntil(() -> history.roster().unconfirmed().isEmpty())).isLessThan(30);
+        everythingIsServed();
+    }
+
+    @Test
     void aHostnameIsNotGivenToAnotherAppWhileACutOffBoxMayStillServeIt() {
         BoxMachine box = openRiding();
         String app = history.catalog().row(SHOP).app();
