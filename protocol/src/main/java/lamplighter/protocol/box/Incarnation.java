@@ -185,6 +185,11 @@ final class Incarnation {
             agent.died("the bucket was recovered while it was joining, and may have lost its seal");
             return;
         }
+        probeWrites();
+        if (beatWriter.isSuspended()) {
+            reachability.startAfresh();
+            beatWriter.resume();
+        }
         if (roster.epoch() != known.epoch()) {
             follow(roster);
         }
@@ -210,7 +215,7 @@ final class Incarnation {
             holdings = new Holdings(
                     context, agentsThread, self, follower, known, agent.seenBindings(), apps, new ForHoldings());
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
-            reachability.admitted();
+            reachability.startAfresh();
             // The lease begins with that beat, so that nothing is promised on a joiner's long one.
             beatWriter.beatSoon();
         }
@@ -228,11 +233,11 @@ final class Incarnation {
         if (holdings == null) {
             return agent.complaint();
         } else if (reachability.beatsInVain()) {
-            String why = "its beats get through, and its reads of the roster do not";
-            if (!holdings.all().isEmpty()) { // With frozen apps it can hand nothing over.
-                context.scheduler().execute(() -> agent.died(why));
+            // It can hand nothing over, and cannot tell whether anybody can read. A warden that can will seal it.
+            if (!holdings.all().isEmpty()) {
+                beatWriter.suspend();
             }
-            return why;
+            return "its beats get through, and its reads of the roster do not";
         } else if (reachability.cannotRelease(holdings)) {
             String why = "its beats get through, and the release of a slot does not";
             context.scheduler().execute(() -> agent.died(why));
@@ -241,6 +246,13 @@ final class Incarnation {
         return reachability.isStuck(holdings)
                 ? "its beats get through, and its claims or reads do not"
                 : agent.complaint();
+    }
+
+    /** A warden whose writes were refused seals nobody until several have landed, so it does not wait for its next beat. */
+    private void probeWrites() {
+        if (warden.isOn() && context.bucketHealth().refusedWrites().areLikely()) {
+            beatWriter.beatSoon();
+        }
     }
 
     private void leaseConfirmed() {
@@ -271,6 +283,7 @@ final class Incarnation {
         @Override
         public void landed(long sequence) {
             vouching.beatLanded(sequence);
+            probeWrites();
             if (holdings != null) {
                 holdings.beatLanded();
             }

@@ -35,7 +35,8 @@ final class Reachability {
         inVainSince = context.now();
     }
 
-    void admitted() {
+    /** The box has been admitted, or has read the roster again after a long time. */
+    void startAfresh() {
         inVainSince = context.now();
     }
 

@@ -33,6 +33,9 @@ public final class BucketHealth {
     /** Up to this share of the latest calls, refusals are no brown-out. It takes two in a row to pass it. */
     private static final double STRAY_REFUSALS = 0.4;
 
+    /** A throttle refuses at random, so it takes this many in a row to show that it lets no read through. */
+    private static final int THROTTLES_OF_AN_OUTAGE = 6;
+
     private double latencyNanos = 50e6;
     private Duration lastLatency = Duration.ZERO;
     /** Of the answers since the last that came in less time than an outage. */
@@ -46,10 +49,14 @@ public final class BucketHealth {
     private LocalTick spellEnds = LocalTick.LONG_AGO;
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
     private LocalTick returnedAt = LocalTick.LONG_AGO;
+    private LocalTick readsReturnedAt = LocalTick.LONG_AGO;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
+    private int readsThrottled;
+    private LocalTick readsThrottledSince = LocalTick.LONG_AGO;
     private double failingShare;
     private final Map<Access, LocalTick> waitingSince = new EnumMap<>(Access.class);
     private final Map<Access, LocalTick> askedAt = new EnumMap<>(Access.class);
+    private final RefusedWrites refusedWrites = new RefusedWrites();
     private final Borrowing borrowing = new Borrowing();
     private @Nullable Failure lastFailure;
     private Duration longestStuck = Duration.ZERO;
@@ -63,6 +70,10 @@ public final class BucketHealth {
 
     public void answered(Access access, LocalTick sent, LocalTick now) {
         heard(access, now);
+        if (access == Access.READ) {
+            readsThrottled = 0;
+            refusedWrites.read(true, now);
+        }
         answeredAt = now;
         lastingThrottledShare -= LASTING_WEIGHT * lastingThrottledShare;
         lastLatency = now.since(sent);
@@ -82,10 +93,16 @@ public final class BucketHealth {
 
     public void failed(Access access, Failure failure, LocalTick sent, LocalTick now) {
         lastFailure = failure;
+        if (access == Access.READ) {
+            refusedWrites.read(false, now);
+        }
         if (failure.kind() != Failure.Kind.THROTTLED) {
             return;
         }
         heard(access, now);
+        if (access == Access.READ && readsThrottled++ == 0) {
+            readsThrottledSince = now;
+        }
         if (!borrowing.yieldTo(sent, now)) {
             lastingThrottledShare += LASTING_WEIGHT * (1 - lastingThrottledShare);
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
@@ -108,6 +125,11 @@ public final class BucketHealth {
         if (isAway(now)) {
             returnedAt = now;
         }
+        boolean allThrottled =
+                readsThrottled >= THROTTLES_OF_AN_OUTAGE && !now.isBefore(readsThrottledSince.plus(OUTAGE));
+        if (allThrottled || isAway(Access.READ, now)) {
+            readsReturnedAt = now;
+        }
         waitingSince.remove(access);
         // A call that is still wanted is sent again sooner. One that was abandoned must not be an outage for ever.
         askedAt.forEach((kind, at) -> {
@@ -119,12 +141,26 @@ public final class BucketHealth {
 
     /** The one meaning of an outage: reads, or writes, have had neither a verdict nor a throttle for 2 s. */
     public boolean isAway(LocalTick now) {
-        for (LocalTick since : waitingSince.values()) {
-            if (!now.isBefore(since.plus(OUTAGE))) {
-                return true;
-            }
-        }
-        return false;
+        return isAway(Access.READ, now) || isAway(Access.WRITE, now);
+    }
+
+    private boolean isAway(Access access, LocalTick now) {
+        LocalTick since = waitingSince.get(access);
+        return since != null && !now.isBefore(since.plus(OUTAGE));
+    }
+
+    /** Whether a box that stays silent now can be blamed for it. */
+    public boolean takesBeats(LocalTick now) {
+        return !isAway(now) && !refusedWrites.areLikely();
+    }
+
+    /** When it last began to {@linkplain #takesBeats take beats} again. */
+    public LocalTick takesBeatsSince() {
+        return returnedAt.orLater(readsReturnedAt).orLater(refusedWrites.endedAt());
+    }
+
+    public RefusedWrites refusedWrites() {
+        return refusedWrites;
     }
 
     /** About what share of the latest attempts had to be repeated, for whatever reason. */
@@ -206,6 +242,11 @@ public final class BucketHealth {
     /** When the bucket was last heard from while it counted as {@linkplain #isAway away}. */
     public LocalTick returnedAt() {
         return returnedAt;
+    }
+
+    /** The same for reads alone, where a throttle that lets none through counts too. */
+    public LocalTick readsReturnedAt() {
+        return readsReturnedAt;
     }
 
     /** Why the latest call failed, or null if it was answered. */

@@ -5,6 +5,7 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.RequestPermits;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 
@@ -90,10 +91,18 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
                 failed(failure, attempt, began);
             } else {
                 context.bucketHealth().answered(access, began, context.now());
+                if (isLikeABeat()) {
+                    context.bucketHealth().refusedWrites().answered(context.now());
+                }
                 cancel();
                 verdict.accept(result);
             }
         });
+    }
+
+    /** Beats, seals and the roster's writes. Bindings are left out, since a store may throttle their prefix alone. */
+    private boolean isLikeABeat() {
+        return access == BucketHealth.Access.WRITE && context.permits().equals(RequestPermits.RESERVED);
     }
 
     private void failed(Failure failure, int attempt, LocalTick began) {
@@ -105,6 +114,9 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
             context.report(Event.BUCKET_REJECTED, "the bucket rejects this node's requests: " + failure.reason());
         }
         context.bucketHealth().failed(access, failure, began, context.now());
+        if (isLikeABeat()) {
+            context.bucketHealth().refusedWrites().failed(context.now());
+        }
         inARow = failure.kind() == Failure.Kind.THROTTLED ? 0 : inARow + 1;
         if (inARow == 1) {
             failingSince = began;

@@ -174,9 +174,9 @@ public final class BeatTable {
      */
     Duration lull(ObservedBeat observed) {
         BucketHealth health = context.bucketHealth();
-        return calmSince == null || health.isAway(context.now())
+        return calmSince == null || !health.takesBeats(context.now())
                 ? Duration.ZERO
-                : silentSince(observed, calmSince.orLater(health.returnedAt()));
+                : silentSince(observed, calmSince.orLater(health.takesBeatsSince()));
     }
 
     /** Whether the mark says that the box was beating long after this version was stamped, which has then been put back. */
@@ -203,7 +203,7 @@ public final class BeatTable {
                 && !before.tag().equals(tag)
                 && signal == observed.signal
                 && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)
-                && before.seemsSince(now).isBefore(context.bucketHealth().returnedAt())) {
+                && before.seemsSince(now).isBefore(context.bucketHealth().takesBeatsSince())) {
             calmSince = now;
         }
         observed.saw(tag, stamped, storeNow, signal, now);

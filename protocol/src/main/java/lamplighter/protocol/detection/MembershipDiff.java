@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipDiff {
     private static final Duration HEARD_WITHIN = Timings.LONGEST_POLL.plusSeconds(2);
 
+    /** Time for a box to read again after an outage, and to say so in its next beat. */
+    private static final Duration CURED_WITHIN = Timings.LONGEST_LEASE.dividedBy(2);
+
     private final Context context;
     private final RosterFollower follower;
     private final BeatTable table;
@@ -64,7 +67,7 @@ public final class MembershipDiff {
             }
             if (member != null && death == null) {
                 BoxState state = stateOf(observed, beat, member);
-                if (beat.incarnation().equals(member.incarnation()) && state != member.state()) {
+                if (beat.incarnation().equals(member.incarnation()) && state != member.state() && !isExcused(state)) {
                     states.put(member.number(), state);
                 }
             } else if (beat.signal() == Beat.JOINING && !isStale(observed, beat, roster)) {
@@ -112,6 +115,12 @@ public final class MembershipDiff {
         boolean deaf = context.elapsed(observed.signalSince, HEARD_WITHIN)
                 && !context.bucketHealth().throttling(context.now());
         return deaf ? BoxState.UNWELL : member.state();
+    }
+
+    /** A box that cannot read calls itself unwell. It is not to blame if this warden could not read either. */
+    private boolean isExcused(BoxState state) {
+        return state == BoxState.UNWELL
+                && !context.elapsed(context.bucketHealth().readsReturnedAt(), CURED_WITHIN);
     }
 
     /** A joiner that is silent already, or a stray beat from long ago or from before {@code recover}, would only be sealed again. */

@@ -12,7 +12,7 @@ import lamplighter.protocol.time.Spans;
  * For how long a live box could have got a beat through. After an outage or under a throttle every beat looks late, so
  * silence is measured in this time and not in elapsed time.
  *
- * <p>It runs while this node lists the beats or reads the roster, stands still while the bucket is away, and runs more slowly the
+ * <p>It runs while this node lists the beats or reads the roster, stands still while the bucket takes no beats, and runs more slowly the
  * more calls fail. It adds up across outages, so a flapping bucket does not put off a seal for ever.
  */
 final class WorkingTime {
@@ -33,8 +33,8 @@ final class WorkingTime {
         Map.Entry<LocalTick, Duration> last = totals.lastEntry();
         if (last == null) {
             totals.put(now, Duration.ZERO);
-        } else if (last.getKey().isBefore(now) && !health.isAway(now)) {
-            Duration span = Spans.min(now.leftAt(last.getKey().orLater(health.returnedAt())), Timings.BEAT_SLACK);
+        } else if (last.getKey().isBefore(now) && health.takesBeats(now)) {
+            Duration span = Spans.min(now.leftAt(last.getKey().orLater(health.takesBeatsSince())), Timings.BEAT_SLACK);
             totals.put(now, last.getValue().plus(Spans.times(span, pace())));
         }
         if (totals.size() > POINTS_KEPT) {

@@ -2,9 +2,11 @@ package lamplighter.protocol.link;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
@@ -35,22 +37,29 @@ public final class EdgeRegistration {
 
     private final Context context;
     private final EdgeProfile edge;
+
+    /** The keys that had this edge's name before it was first listed. Any other under that name may be its successor's. */
+    private final Set<EdgeProfile> predecessors = new HashSet<>();
+
+    private boolean wasListed;
     private boolean full;
 
-    private EdgeRegistration(Context context, EdgeProfile edge) {
+    public EdgeRegistration(Context context, EdgeProfile edge) {
         this.context = context;
         this.edge = edge;
     }
 
     /**
-     * Publishes the edge's key in place of any other under its name. An edge keeps its place by calling this every
+     * Publishes the edge's key in place of its predecessors'. An edge keeps its place by calling this every
      * minute or so.
      *
      * @param listed learns whether it has a place
      */
-    public static void renew(Context context, EdgeProfile edge, Consumer<Boolean> listed) {
-        var registration = new EdgeRegistration(context, edge);
-        ReadModifyWrite.start(context, EdgeDirectory.KEY, registration::over, _ -> listed.accept(!registration.full));
+    public void renew(Consumer<Boolean> listed) {
+        ReadModifyWrite.start(context, EdgeDirectory.KEY, this::over, _ -> {
+            wasListed |= !full;
+            listed.accept(!full);
+        });
     }
 
     private Optional<Write> over(GetResult.@Nullable Found found) {
@@ -62,8 +71,11 @@ public final class EdgeRegistration {
         StoreTime now = found.now();
         var edges = new ArrayList<>(stored.edges());
         if (!edges.contains(edge)) {
-            edges.removeIf(other -> other.name().equals(edge.name()));
-            full = edges.size() >= MOST_EDGES && !dropOneStale(edges, stored, now);
+            if (!wasListed) {
+                edges.stream().filter(other -> other.name().equals(edge.name())).forEach(predecessors::add);
+            }
+            edges.removeAll(predecessors);
+            full = edges.size() >= MOST_EDGES && !dropOneStale(edges, stored, now) && !dropOneNamesake(edges);
             if (full) {
                 return Optional.empty();
             }
@@ -77,6 +89,16 @@ public final class EdgeRegistration {
     private static boolean dropOneStale(List<EdgeProfile> edges, Listing stored, StoreTime now) {
         return edges.stream()
                 .filter(other -> !isDatedWithin(STALE_AFTER, other, stored, now))
+                .findFirst()
+                .map(edges::remove)
+                .orElse(false);
+    }
+
+    /** Of two keys under one name, the later was put back by an edge that had been replaced. */
+    private static boolean dropOneNamesake(List<EdgeProfile> edges) {
+        var names = new HashSet<String>();
+        return edges.stream()
+                .filter(other -> !names.add(other.name()))
                 .findFirst()
                 .map(edges::remove)
                 .orElse(false);

@@ -82,6 +82,7 @@ public final class BeatWriter {
     private LocalTick steadySince = LocalTick.LONG_AGO;
 
     private boolean reading;
+    private boolean suspended;
     /** The first beat to say all that there is to say. */
     private long firstWithNews;
 
@@ -105,6 +106,20 @@ public final class BeatWriter {
         }
     }
 
+    /** Begins no further beat until {@link #resume}. One that is under way is still settled. */
+    public void suspend() {
+        suspended = true;
+    }
+
+    public boolean isSuspended() {
+        return suspended;
+    }
+
+    public void resume() {
+        suspended = false;
+        beatSoon();
+    }
+
     public LocalTick lastLanded() {
         return lastLanded;
     }
@@ -124,7 +139,9 @@ public final class BeatWriter {
     /** Why the beats allow no more, for the log. */
     public String trouble() {
         Failure failure = context.bucketHealth().lastFailure();
-        if (roundBegan == null || !roundBegan.isBefore(allowsUntil().minus(Lease.STOP_MARGIN))) {
+        if (suspended) {
+            return "it has stopped beating, because it cannot read the roster";
+        } else if (roundBegan == null || !roundBegan.isBefore(allowsUntil().minus(Lease.STOP_MARGIN))) {
             return "the agent did not run in time to beat: it was paused or starved";
         }
         return "no beat was acknowledged for %s: %s"
@@ -134,6 +151,9 @@ public final class BeatWriter {
     }
 
     private void beat() {
+        if (suspended && roundBegan == null) {
+            return;
+        }
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
         Backoff backoff = new BeatBackoff(

@@ -86,9 +86,9 @@ public final class ControlPlane {
                         new ToBox.Hello(member.incarnation(), run, profile.pool()),
                         events),
                 this::left);
-        witness = new Witness(context, sessions::tellWardens);
+        witness = new Witness(context, () -> follower.mark().at(), sessions::tellWardens);
         demand = new Demand(context, routes, sessions);
-        reach = new ReachReporter(context, profile.name(), sessions);
+        reach = new ReachReporter(context, profile.name(), sessions, publisher::saw);
         router = new Router(context, follower, catalog, publisher, routes, sessions, demand, staleness, waiters);
     }
 

@@ -3,8 +3,11 @@ package lamplighter.protocol.routing;
 import java.time.Duration;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.EdgeRegistration;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
 
 /** Boxes accept an edge only once its key is in the bucket. This puts it there, and back if a restore has lost it. */
 final class EdgeKeyPublisher {
@@ -13,13 +16,18 @@ final class EdgeKeyPublisher {
     private final Context context;
     private final EdgeProfile profile;
     private final Runnable firstPublished;
+    private final EdgeRegistration registration;
     private boolean begun;
+    private boolean waiting;
+    private Scheduler.Timer next = Scheduler.Timer.NONE;
+    private LocalTick hurriedAt = LocalTick.LONG_AGO;
     private volatile boolean published;
     private volatile boolean refused;
 
     EdgeKeyPublisher(Context context, EdgeProfile profile, Runnable firstPublished) {
         this.context = context;
         this.profile = profile;
+        registration = new EdgeRegistration(context, profile);
         this.firstPublished = firstPublished;
     }
 
@@ -41,8 +49,18 @@ final class EdgeKeyPublisher {
         return refused;
     }
 
+    /** Puts the key back at once if the directory has lost it, but only once in each period. */
+    void saw(EdgeDirectory.Listing listing) {
+        if (waiting && !listing.edges().contains(profile) && context.elapsed(hurriedAt, REPEAT)) {
+            hurriedAt = context.now();
+            next.cancel();
+            publish();
+        }
+    }
+
     private void publish() {
-        EdgeRegistration.renew(context, profile, listed -> {
+        waiting = false;
+        registration.renew(listed -> {
             refused = !listed;
             if (refused) {
                 context.report(Event.TOO_MANY_EDGES, EdgeRegistration.FULL);
@@ -50,7 +68,8 @@ final class EdgeKeyPublisher {
                 published = true;
                 firstPublished.run();
             }
-            context.after(REPEAT, this::publish);
+            waiting = true;
+            next = context.after(REPEAT, this::publish);
         });
     }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -47,7 +48,7 @@ final class ReachReporter {
     private static final Duration RECOVERY = Duration.ofSeconds(5);
 
     private static final int SAMPLES_PER_POOL = 2;
-    /** More opinions would only contend for the one object. */
+    /** More opinions would only contend for the one object. A complaint that the others leave unheard always has a place. */
     private static final int MOST_REPORTS = 8;
     /** Edges report a moment apart, and until the others have, the first looks as if it were alone. */
     private static final Duration AT_FAULT_FOR = Duration.ofSeconds(3);
@@ -57,6 +58,7 @@ final class ReachReporter {
     private final Context context;
     private final String edge;
     private final BoxSessions sessions;
+    private final Consumer<EdgeDirectory.Listing> onRead;
 
     private @Nullable ETag tag;
     private Map<String, Report> stored = Map.of();
@@ -77,10 +79,12 @@ final class ReachReporter {
     private volatile boolean atFault;
     private volatile int failingCount;
 
-    ReachReporter(Context context, String edge, BoxSessions sessions) {
+    /** @param onRead is given each new version of the directory of edges */
+    ReachReporter(Context context, String edge, BoxSessions sessions, Consumer<EdgeDirectory.Listing> onRead) {
         this.context = context;
         this.edge = edge;
         this.sessions = sessions;
+        this.onRead = onRead;
         lastBlameless = context.now();
     }
 
@@ -102,7 +106,9 @@ final class ReachReporter {
         RetriedReads.get(context, EdgeDirectory.KEY, tag, result -> {
             if (result instanceof GetResult.Found found) {
                 tag = found.tag();
-                adopt(EdgeDirectory.Listing.in(found).reports(), found.now());
+                EdgeDirectory.Listing listing = EdgeDirectory.Listing.in(found);
+                adopt(listing.reports(), found.now());
+                onRead.accept(listing);
             } else if (result instanceof GetResult.Unchanged(StoreTime now)) {
                 adopt(stored, now);
             }
@@ -201,7 +207,9 @@ final class ReachReporter {
         EdgeDirectory.Listing listing = EdgeDirectory.Listing.in(found);
         var reports = new TreeMap<>(listing.reports());
         reports.values().removeIf(report -> !report.isCurrentAt(found.now()));
-        boolean hasPlace = reports.containsKey(edge) || reports.size() < MOST_REPORTS;
+        boolean hasPlace = reports.containsKey(edge)
+                || reports.size() < MOST_REPORTS
+                || isNews(own, new ReachReports(reports, found.now(), sessions.roster()));
         // After an outage of the bucket, what the survey found may be long over.
         boolean isFresh = !context.elapsed(surveyedAt, RENEW);
         boolean matters = !own.isEmpty()
@@ -214,6 +222,14 @@ final class ReachReporter {
         }
         reports.put(edge, new Report(found.now(), floor, own));
         return Optional.of(listing.withReports(reports).replacing(found, context.uniqueId()));
+    }
+
+    private boolean isNews(List<Integer> own, ReachReports others) {
+        return own.stream()
+                .map(sessions.roster()::member)
+                .anyMatch(member -> member != null
+                        && !others.blames(member)
+                        && others.complainants(member).size() < MOST_REPORTS);
     }
 
     private void adopt(Map<String, Report> reports, StoreTime now) {

@@ -96,7 +96,7 @@ public final class Router implements Routing {
         }
         Row row = catalog.lookup(hostname);
         Staleness.Level stale = staleness.level();
-        if (stale == Staleness.Level.OUTDATED || (stale == Staleness.Level.CUT_OFF && row == null)) {
+        if (stale == Staleness.Level.OUTDATED || (stale != Staleness.Level.CURRENT && row == null)) {
             return new Decision.Refuse(Refusal.STALE_CATALOG);
         } else if (row == null) {
             return new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);

@@ -10,13 +10,15 @@ import lamplighter.protocol.time.LocalTick;
  * Tells an edge that has lost the bucket from an outage of the bucket itself, by the boxes' word.
  *
  * <p>In an outage nobody can change the catalog, so the edge's copy stays right. If the bucket goes on answering boxes
- * while this edge's reads hang, the copy may be wrong.
+ * while this edge's reads hang, the copy may be wrong. So it may if no box is heard either.
  */
 final class Staleness {
     enum Level {
         CURRENT,
         /** The edge is unready, and cannot say that a hostname is unknown. */
         CUT_OFF,
+        /** The same, for want of any box's word: the bucket may be well. */
+        ISOLATED,
         /** A box or another edge has seen a newer catalog, and balancers have had time to take this one out. It serves nothing. */
         OUTDATED
     }
@@ -34,6 +36,7 @@ final class Staleness {
     private LocalTick queriedAt = LocalTick.LONG_AGO;
     private LocalTick boxesAnsweredSince = LocalTick.LONG_AGO;
     private LocalTick boxesAnsweredAt = LocalTick.LONG_AGO;
+    private LocalTick heardAt = LocalTick.LONG_AGO;
     private long newestCatalog = -1;
     private volatile Level level = Level.CURRENT;
 
@@ -47,6 +50,7 @@ final class Staleness {
     }
 
     void heard(ToEdge.Word word) {
+        heardAt = context.now();
         if (word.bucketAgeMillis() != null) {
             LocalTick answered = context.now().minus(Duration.ofMillis(word.bucketAgeMillis()));
             if (boxesAnsweredAt.plus(LONGEST_GAP).isBefore(answered)) {
@@ -80,8 +84,9 @@ final class Staleness {
                     boxesAnsweredSince.orLater(context.now().minus(unanswered)));
             if (missed.compareTo(OUTDATED_AFTER) >= 0 && newestCatalog > catalog) {
                 level = Level.OUTDATED;
-            } else if (missed.compareTo(CUT_OFF_AFTER) >= 0 && level == Level.CURRENT) {
-                level = Level.CUT_OFF;
+            } else if (level == Level.CURRENT || level == Level.ISOLATED) {
+                Level unproven = context.elapsed(heardAt, CUT_OFF_AFTER) ? Level.ISOLATED : Level.CURRENT;
+                level = missed.compareTo(CUT_OFF_AFTER) >= 0 ? Level.CUT_OFF : unproven;
             }
         }
         if (level != before) {
@@ -91,8 +96,9 @@ final class Staleness {
 
     static String describe(Level level) {
         return switch (level) {
-            case CURRENT -> "this edge reaches the bucket again";
+            case CURRENT -> "this edge reaches the bucket, or the boxes, again";
             case CUT_OFF -> "this edge cannot read the bucket, though boxes can";
+            case ISOLATED -> "this edge reaches neither the bucket nor any box";
             case OUTDATED -> "this edge cannot read the bucket, and refuses all requests: its catalog is out of date";
         };
     }

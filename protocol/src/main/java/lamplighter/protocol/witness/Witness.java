@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.roster.Member;
@@ -33,11 +35,14 @@ public final class Witness {
     }
 
     private final Context context;
+    private final Supplier<LocalTick> markSeenAt;
     private final Consumer<ToBox> tellWardens;
     private final Map<String, WitnessedBox> boxes = new HashMap<>();
 
-    public Witness(Context context, Consumer<ToBox> tellWardens) {
+    /** @param markSeenAt when this edge first saw the roster's present progress mark */
+    public Witness(Context context, Supplier<LocalTick> markSeenAt, Consumer<ToBox> tellWardens) {
         this.context = context;
+        this.markSeenAt = markSeenAt;
         this.tellWardens = tellWardens;
     }
 
@@ -68,6 +73,11 @@ public final class Witness {
             known.left = true;
             known.forgetIfDone();
         }
+    }
+
+    /** An edge hardly writes, so it judges the bucket's writes by whether any warden has renewed the mark in time. */
+    private boolean couldSeal() {
+        return !context.bucketHealth().isAway(context.now()) && !context.elapsed(markSeenAt.get(), Timings.MARK_LATE);
     }
 
     /** One incarnation that has asked for vouches. */
@@ -116,9 +126,7 @@ public final class Witness {
 
         void review(long term, Promise promise) {
             boolean worthTelling = !left && promise.serial == lastSerial; // Otherwise a live box has closed the term.
-            if (worthTelling
-                    && context.bucketHealth().isAway(context.now())
-                    && context.elapsed(promise.made, promise.lease)) {
+            if (worthTelling && !couldSeal() && context.elapsed(promise.made, promise.lease)) {
                 // No seal could land, and a withdrawal would stop the box until a beat could name another term.
                 context.after(RETELL, () -> review(term, promise));
                 return;

@@ -37,7 +37,8 @@ class EdgeDirectoryTest {
         List<LocalTick> reads = new ArrayList<>();
         for (String name : List.of("a", "b", "c")) {
             var published = new CompletableFuture<Boolean>();
-            EdgeRegistration.renew(world.context(name), new EdgeProfile(name, "p", "key-" + name), published::complete);
+            new EdgeRegistration(world.context(name), new EdgeProfile(name, "p", "key-" + name))
+                    .renew(published::complete);
             world.await(published);
             assertThat(check("key-" + name)).isTrue();
             reads.addAll(boxReads());
@@ -59,7 +60,7 @@ class EdgeDirectoryTest {
         assertThat(check("key-a")).isFalse();
 
         var published = new CompletableFuture<Boolean>();
-        EdgeRegistration.renew(world.context("a"), new EdgeProfile("a", "p", "key-a"), published::complete);
+        new EdgeRegistration(world.context("a"), new EdgeProfile("a", "p", "key-a")).renew(published::complete);
         world.await(published);
 
         assertThat(check("key-a")).isTrue();
@@ -69,7 +70,7 @@ class EdgeDirectoryTest {
     @Test
     void strangersCostOneReadASecond() {
         var published = new CompletableFuture<Boolean>();
-        EdgeRegistration.renew(world.context("a"), new EdgeProfile("a", "p", "key-a"), published::complete);
+        new EdgeRegistration(world.context("a"), new EdgeProfile("a", "p", "key-a")).renew(published::complete);
         world.await(published);
         LocalTick end = box.now().plus(Duration.ofMinutes(1));
         while (box.now().isBefore(end)) {

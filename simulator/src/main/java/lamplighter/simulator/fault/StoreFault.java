@@ -2,12 +2,18 @@ package lamplighter.simulator.fault;
 
 import java.time.Duration;
 import java.util.List;
+import lamplighter.protocol.bucket.BucketHealth.Access;
+import lamplighter.protocol.bucket.Failure;
 import lamplighter.simulator.store.RequestFault;
 import lamplighter.simulator.store.VirtualStore;
 
 /** What befalls the store, short of losing data. */
 public enum StoreFault implements Fault {
     OUTAGE,
+    /** Most or all writes are throttled, or fail, while reads work. */
+    WRITES_REFUSED,
+    /** The reverse. */
+    READS_REFUSED,
     /** Short outages with short spells of work between them. */
     FLAPPING,
     /** Requests wait a few seconds, and then all reach the throttle together. */
@@ -27,6 +33,12 @@ public enum StoreFault implements Fault {
         var random = schedule.random;
         switch (this) {
             case OUTAGE -> store.goAway(schedule.faultLength(0.5, 120), random.nextBoolean());
+            case WRITES_REFUSED, READS_REFUSED ->
+                store.refuse(
+                        this == WRITES_REFUSED ? Access.WRITE : Access.READ,
+                        schedule.named(random.oneOf(List.of(Failure.Kind.THROTTLED, Failure.Kind.UNAVAILABLE))),
+                        schedule.named(random.oneOf(List.of(0.9, 1.0, 1.0))),
+                        schedule.faultLength(2, 120));
             case FLAPPING -> flap(schedule, random.between(2, 10));
             case STORE_STALL -> store.pause(schedule.faultLength(0.5, 8));
             case BROWN_OUT -> {

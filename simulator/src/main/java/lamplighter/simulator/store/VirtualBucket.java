@@ -138,6 +138,11 @@ final class VirtualBucket implements Bucket {
                 fail(store.refusalLatency(), FORBIDDEN);
                 return;
             }
+            Failure refusal = store.drawRefusal(call);
+            if (refusal != null) {
+                fail(store.refusalLatency(), refusal);
+                return;
+            }
             if (!store.admitsOneMore()) {
                 world.counters().add(Load.THROTTLED);
                 fail(store.refusalLatency(), SLOW_DOWN);

@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import lamplighter.protocol.bucket.Bucket;
+import lamplighter.protocol.bucket.BucketHealth.Access;
+import lamplighter.protocol.bucket.Failure;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
@@ -26,12 +28,15 @@ public final class VirtualStore {
 
     private static final List<RequestFault> FAULTS = List.of(RequestFault.values());
 
+    private record Refusals(boolean writes, Failure failure, double share) {}
+
     private final World world;
     private final SeededRandom random;
     private final ObjectTable table;
     private final double[] shares =
             FAULTS.stream().mapToDouble(RequestFault::referenceShare).toArray();
     private final List<Integer> throttles = new ArrayList<>();
+    private final List<Refusals> refusals = new ArrayList<>();
     private final double latencyScale;
     private int maxRps;
     private double tokens;
@@ -111,6 +116,25 @@ public final class VirtualStore {
             uselessFor(length);
         }
         world.timeline().after(length, () -> shares[FAULTS.indexOf(requestFault)] -= share);
+    }
+
+    /** For a time it fails that share of the writes, or of the reads, and answers the other kind as usual. */
+    public void refuse(Access access, Failure.Kind kind, double share, Duration length) {
+        String reason = kind == Failure.Kind.THROTTLED ? "503 SlowDown" : "503 ServiceUnavailable";
+        var spell = new Refusals(access == Access.WRITE, new Failure(kind, reason), share);
+        refusals.add(spell);
+        uselessFor(length);
+        world.timeline().after(length, () -> refusals.remove(spell));
+    }
+
+    @Nullable
+    Failure drawRefusal(Call call) {
+        for (Refusals spell : refusals) {
+            if (spell.writes == (call == Call.PUT || call == Call.DELETE) && random.chance(spell.share)) {
+                return spell.failure;
+            }
+        }
+        return null;
     }
 
     boolean isAway() {

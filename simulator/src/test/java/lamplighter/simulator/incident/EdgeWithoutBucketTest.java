@@ -80,6 +80,21 @@ class EdgeWithoutBucketTest extends Incident {
                 .isFalse();
     }
 
+    @Test
+    void anEdgeThatHearsNoBoxEitherTurnsUnreadyUntilItDoes() {
+        open(3, 2);
+        edge().uplink().cut(FOR_GOOD);
+        edge().isolate(seconds(40));
+        complete(fleet.operator().add(List.of(new Assignment(ADDED, null)), false));
+
+        runFor(20);
+        assertThat(edge().isReady()).isFalse();
+        assertThat(ask(ADDED)).isEqualTo(STALE);
+
+        fleet.store().goAway(FOR_GOOD, true);
+        runUntil(edge()::isReady);
+    }
+
     private Answer ask(String hostname) {
         var answer = new CompletableFuture<Answer>();
         edge().request(hostname, false, answer::complete);

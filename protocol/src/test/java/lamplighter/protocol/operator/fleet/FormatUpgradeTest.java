@@ -50,7 +50,7 @@ class FormatUpgradeTest {
         world.runFor(Duration.ofMinutes(1));
         assertThat(inspect()).isEqualTo(new FormatUpgrade.State(1, List.of(), List.of("e1")));
 
-        EdgeRegistration.renew(cluster.context, new EdgeProfile("e1", "p", "new"), _ -> {});
+        new EdgeRegistration(cluster.context, new EdgeProfile("e1", "p", "new")).renew(_ -> {});
         world.runFor(Duration.ofSeconds(15));
         assertThat(storedCluster()).isEqualTo(new Cluster(2, id));
     }

@@ -1,0 +1,140 @@
+package lamplighter.simulator.incident;
+
+import static lamplighter.protocol.bucket.BucketHealth.Access.READ;
+import static lamplighter.protocol.bucket.BucketHealth.Access.WRITE;
+import static lamplighter.protocol.bucket.Failure.Kind.THROTTLED;
+import static lamplighter.protocol.bucket.Failure.Kind.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.BucketHealth.Access;
+import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.simulator.check.IncarnationHistory;
+import lamplighter.simulator.fleet.BoxMachine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The bucket refuses everybody's writes, or reads, or throttles every call. That is an outage, and moves nothing. */
+class OneSidedOutageTest extends Incident {
+    private static final Settings RIDING = WITNESSED.withRideOut(true);
+
+    private List<Long> generations() {
+        return IntStream.range(0, history.roster().slots())
+                .mapToObj(slot -> history.binding(slot).generation())
+                .toList();
+    }
+
+    private void nothingMovesIn(Runnable outage) {
+        runFor(30);
+        List<Long> before = generations();
+        outage.run();
+        runFor(40);
+        assertThat(count(Event.SEALED) + count(Event.SEALED_BY_WITNESS) + count(Event.DIED))
+                .as("seals and deaths")
+                .isZero();
+        assertThat(generations()).isEqualTo(before);
+        everythingIsServed();
+    }
+
+    private void servesFor(BoxMachine box, double length) {
+        assertThat(fleet.runUntil(() -> !serves(box), seconds(length)))
+                .as("it stopped serving")
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "6, WRITE, THROTTLED, 1",
+        "60, WRITE, THROTTLED, 1",
+        "6, WRITE, THROTTLED, 0.9",
+        "60, WRITE, THROTTLED, 0.9",
+        "60, WRITE, UNAVAILABLE, 0.9",
+        "6, READ, THROTTLED, 1",
+        "6, READ, UNAVAILABLE, 1"
+    })
+    void nobodyIsSealed(int boxes, Access access, Failure.Kind kind, double share) {
+        open(boxes, 1, 4 * boxes, Settings.DEFAULT);
+        nothingMovesIn(() -> {
+            fleet.store().refuse(access, kind, share, seconds(60));
+            runFor(60);
+        });
+    }
+
+    @Test
+    void aBoxThatDiedMeanwhileLeavesSoonAfterWritesReturn() {
+        open(6, 1);
+        IncarnationHistory life = lifeOf(owner());
+        fleet.store().refuse(WRITE, THROTTLED, 1, seconds(60));
+        owner().powerOff();
+        runFor(60);
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(10);
+    }
+
+    @Test
+    void writesThatReturnLongBeforeReadsEndNoBox() {
+        open(6, 1, 24, Settings.DEFAULT);
+        nothingMovesIn(() -> {
+            fleet.store().refuse(WRITE, UNAVAILABLE, 1, seconds(15));
+            fleet.store().refuse(READ, UNAVAILABLE, 1, seconds(90));
+            runFor(90);
+        });
+    }
+
+    @Test
+    void noSlotMovesAsUnwellWhenReadsReturn() {
+        open(20, 1, 80, RIDING);
+        nothingMovesIn(() -> {
+            for (int outage = 0; outage < 3; outage++) {
+                fleet.store().refuse(READ, UNAVAILABLE, 1, seconds(30));
+                runFor(50);
+            }
+        });
+    }
+
+    @Test
+    void aBoxRidesOutThrottledWrites() {
+        open(3, 1, 1, RIDING);
+        nothingMovesIn(() -> {
+            fleet.store().refuse(WRITE, THROTTLED, 1, seconds(90));
+            servesFor(owner(), 90);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "THROTTLED, true, true",
+        "THROTTLED, false, true",
+        "UNAVAILABLE, false, true",
+        "UNAVAILABLE, true, false"
+    })
+    void aBoxThatStallsRidesOnAfterwards(Failure.Kind kind, boolean reads, boolean writes) {
+        open(3, 1, 1, RIDING);
+        nothingMovesIn(() -> {
+            fleet.store().refuse(READ, kind, reads ? 1 : 0, seconds(90));
+            fleet.store().refuse(WRITE, kind, writes ? 1 : 0, seconds(90));
+            runFor(10);
+            owner().pause(seconds(5));
+            runFor(7);
+            servesFor(owner(), 73);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aBoxThatAloneCannotReadAfterALapseLosesItsSlotsInTime(boolean riding) {
+        open(6, 3, 1, riding ? RIDING : Settings.DEFAULT);
+        runFor(10);
+        BoxMachine deaf = owner();
+        deaf.uplink().delayRequests("get ", FOR_GOOD, FOR_GOOD);
+        deaf.uplink().cut(seconds(25));
+        fleet.store().goAway(seconds(25), false);
+        runFor(25);
+
+        assertThat(runUntilShopLeaves(deaf)).isLessThan(60);
+    }
+}
