@@ -47,6 +47,9 @@ Marking the removal instead would put a row for every removed name into the wild
 | is killed in a `--replace` to the wildcard's own app | The name falls to that wildcard, and the same app serves it. |
 | finishes a move | It also fences the new app's slot: one more handover. |
 
+One run of 45 random commands of both releases, against a box and an edge of each, with some killed at their first write and repeated, ended each
+step with the export and both edges as expected.
+
 ## What is left
 
 - A command that stalls before its first read acts on what it then finds. An edge drops it if its client has gone; a stopped process at a terminal has no such sign.

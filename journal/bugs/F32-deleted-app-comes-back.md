@@ -11,7 +11,6 @@ that move standing, and an edge finished it as an addition.
 **Fix.** A removal can be told from any other move by what is stored, and whoever finishes it lets the name go. A deletion first
 ends every move into and out of its app. See [a command's targets](../command-targets.md).
 
-**Test.** `twoAppsOfOneCustomerAreDeletedTogether`, `aRemovalThatOutlivesItsWildcardRevivesNoApp` and
-`aDeletionEndsAMoveIntoItsApp` in `OverlappingChangesTest`.
+**Test.** `aRemovalThatOutlivesItsWildcardRevivesNoApp` and `aDeletionEndsAMoveIntoItsApp` in `OverlappingChangesTest`.
 
 **Cost.** An edge of 0.4.0 still finishes an abandoned removal as an addition, until it is upgraded.

@@ -10,7 +10,7 @@ the import for abandoned did the same work.
 
 **Fix.** `LargeMove` opens and raises those slots first, while the wildcard still serves the names, and the writer remembers that
 it need not read them again. The slowest request of the case then waited 2.9 s, in 2 runs. While boxes run, a change that would
-hold over 100,000 names is refused; that number is scaled from the 57 s that a million took, and was not measured itself.
+hold over 100,000 names is refused. At that size the slowest request waited 6.0 s, in one run on a busy machine.
 
 **Tried and weighed.** Raising the slots first was not enough by itself: 8 and 9 of about 520 requests still failed, since the
 second commit read every binding again. That version also prepared the slot of every row in the file, so one moving name restarted
