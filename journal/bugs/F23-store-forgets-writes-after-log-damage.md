@@ -15,7 +15,8 @@
 
 **Fix.** Each batch raises a counter. The file `ACKNOWLEDGED` gets that number after the batch is synced and before any reply. A store whose
 database is behind the file refuses to start, every time, and says how to go on. The data of older releases has neither, opens as before, and is protected from its first write on.
+One directory was written in turn by 0.1.0, this code, 0.4.0 and this code, each ended by SIGKILL, and every object was read back.
 
 **Tests.** `DiskTest.aLogThatHasLostAcknowledgedWritesIsRefusedAtEveryStart` and `aWriteThatWasTornBeforeItsAcknowledgementIsDropped`.
 
-**Cost.** One more synced write, of 8 bytes, for each batch. Its time was not measured.
+**Cost.** One more synced write, of 8 bytes, for each batch. In one run of 50 puts in a row on a busy machine, a put took 7.9 and 9.8 ms, against 9.4 ms with 0.4.0: lost in the noise.

@@ -16,6 +16,9 @@ rejection that `mayPass`: a command gives up on it at once only if the bucket ha
 themselves, and three of them used to abort a command midway, so they got the same mark.
 
 **Tests.** `S3BucketTest.aMissingBucketIsNoVerdictOnAnyObject`, `CommandDeadlineTest`, and
-`StoreContract.aMissingBucketIsNotMistakenForAnEmptyOne` on three real stores. Two older tests asserted the faulty reading, and were turned round.
+`StoreContract.aMissingBucketIsNotMistakenForAnEmptyOne` on three real stores. Three older tests asserted the faulty reading, and were replaced.
+
+**Not explained.** With the fix, four runs of 15 drive blips each passed. Its control, which pauses MinIO for 2 s instead, passed 15 runs of 16. In the other, after the last pause, no request was
+answered and no hostname had an owner for 35 s. Its logs were not kept, and it did not recur.
 
 **Cost.** When a bucket is really deleted, boxes serve until their leases end, not until their next read. Nobody else can own their slots meanwhile.
