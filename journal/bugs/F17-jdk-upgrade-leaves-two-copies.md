@@ -13,3 +13,10 @@ For a driver that breaks in other ways, the guard calls `list` every 2 s, and th
 **Tests.** `DriverIT.aDriverIsStillCalledOnceTheJdkHasBeenRemoved` and `aBoxWhoseDriverCannotListSaysThatItIsUnwell`. The case and its control pass, and the box goes on serving.
 
 **Cost.** A listing every 2 s while apps run. A fork copies the JVM's page tables; that was not measured.
+
+## What the fix broke (F124)
+
+An independent test of the change let `list` fail for 45 s. The unwell box stopped its healthy apps in order to hand them over, could not confirm that, and 155 reads got 503 `moving`.
+
+Stopping them gained nothing, as no other box may have them without a listing. So while `list` keeps failing, no handover or idle timeout stops an awake app, and only sleeping slots move. The test is
+`DriverIT.anAwakeAppIsNotStoppedForAMoveWhileNoListingCouldConfirmThat`.

@@ -69,8 +69,8 @@ public final class HostedApps implements Apps {
     }
 
     SlotApps slotApps(Tenure tenure) {
-        SlotApps slotApps =
-                appsBySlot.computeIfAbsent(tenure.slot(), _ -> new SlotApps(tenure, factory, timeouts, traffic));
+        SlotApps slotApps = appsBySlot.computeIfAbsent(
+                tenure.slot(), _ -> new SlotApps(tenure, factory, timeouts, this::canStop, traffic));
         if (!slotApps.tenure().equals(tenure)) {
             throw new IllegalStateException("slot %d is open at generation %d, but generation %d has not stopped"
                     .formatted(
@@ -82,6 +82,10 @@ public final class HostedApps implements Apps {
             surveyLater();
         }
         return slotApps;
+    }
+
+    private boolean canStop() {
+        return guard == null || guard.trouble() == null;
     }
 
     private void surveyLater() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.link.Refusal;
@@ -33,10 +34,15 @@ final class SlotApps {
     private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(10);
 
     private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
+    private static final Duration STOP_RETRY = Duration.ofSeconds(1);
 
     private final Tenure tenure;
     private final App.Factory factory;
     private final AppTimeouts timeouts;
+
+    /** False while no stop could be confirmed. An app that was stopped then would be dark, here and everywhere. */
+    private final BooleanSupplier canStop;
+
     private final Scheduler scheduler;
     private final Map<String, AppUsage> apps = new HashMap<>();
     private final CompletableFuture<Void> vacated = new CompletableFuture<>();
@@ -50,7 +56,8 @@ final class SlotApps {
     private boolean leaving;
     private volatile int awake;
 
-    SlotApps(Tenure tenure, App.Factory factory, AppTimeouts timeouts, Scheduler scheduler) {
+    SlotApps(Tenure tenure, App.Factory factory, AppTimeouts timeouts, BooleanSupplier canStop, Scheduler scheduler) {
+        this.canStop = canStop;
         this.tenure = tenure;
         this.factory = factory;
         this.timeouts = timeouts;
@@ -91,7 +98,7 @@ final class SlotApps {
     void survey(Consumer<AppLoad> report) {
         LocalTick now = scheduler.now();
         Map.copyOf(apps).forEach((name, usage) -> {
-            if (usage.isIdleFor(timeouts.idle(), now)) {
+            if (usage.isIdleFor(timeouts.idle(), now) && canStop.getAsBoolean()) {
                 usage.app.stop();
             }
             boolean noteworthy = usage.app.isAwake() || usage.app.trouble() != null;
@@ -106,6 +113,10 @@ final class SlotApps {
     /** @param unreachable whether the box is, so that nearly every request that it waited for would have lost its client */
     void awaitQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
         cancelQuiet();
+        if (!canStop.getAsBoolean()) {
+            headStart = scheduler.after(STOP_RETRY, () -> awaitQuiet(urgent, unreachable, quiet));
+            return;
+        }
         Runnable begin = () -> {
             handover = newWait(
                     _ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.e2e.Cluster;
@@ -243,6 +244,23 @@ class DriverIT {
         Probe.awaitGone(List.of(app));
         await().atMost(PATIENCE).until(() -> box.log().contains("its guard stopped answering"));
         assertThat(box.log()).contains("when its freeze was due");
+    }
+
+    @Test
+    void anAwakeAppIsNotStoppedForAMoveWhileNoListingCouldConfirmThat() throws IOException {
+        cluster.ok("cluster", "set", "rebalance=off");
+        Daemon box = startBox("[ -e broken ] && [ \"$1\" = list ] && exit 1");
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+        cluster.box("b");
+        cluster.awaitSettled(2);
+
+        Path broken = Files.createFile(dir.resolve("broken"));
+        edge.served("shop.test", _ -> !box.admin("/v1/hostnames").body().contains("blog.test"));
+
+        await().during(Duration.ofSeconds(5)).atMost(Duration.ofSeconds(30)).until(() -> Probe.isAlive(app));
+        assertThat(edge.served("shop.test").path("box").asText()).isEqualTo("a");
+        Files.delete(broken);
     }
 
     private static void run(String... command) throws Exception {
