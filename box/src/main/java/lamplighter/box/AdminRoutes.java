@@ -10,6 +10,7 @@ import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Members;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.box.Box;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.roster.Roster;
 
 /** What a box tells its admin port about itself. */
@@ -50,7 +51,13 @@ final class AdminRoutes {
                 .labelNames("app")
                 .callback(report -> {
                     report.call(0, "");
-                    apps.load().stream().filter(app -> app.trouble() != null).forEach(app -> report.call(1, app.app()));
+                    AppLoad.withInherited(
+                                    apps.load(),
+                                    box.gate().tenures().stream()
+                                            .flatMap(tenure -> tenure.inheritedFailures().stream()))
+                            .stream()
+                            .filter(app -> app.trouble() != null)
+                            .forEach(app -> report.call(1, app.app()));
                 })
                 .register(node.metrics());
         meters.gauge("roster_epoch", "The newest roster that this node has read.", () ->

@@ -100,7 +100,16 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
 
     /** The start of a command line that executes the rest under that app's ids, for good. */
     List<String> commandLine(String app) throws IOException {
-        return commandLine(kind == Kind.SHARED ? uid : new AppIds(Path.of(records), uid, count).of(app));
+        if (kind == Kind.SHARED) {
+            return commandLine(uid);
+        }
+        AppIds.Id id = new AppIds(Path.of(records), uid, count).of(app);
+        var line = new ArrayList<>(commandLine(id.value()));
+        if (id.isNew()) {
+            // The app's own process waits for the disk, since the caller's thread carries every app's requests.
+            line.addAll(0, List.of("/bin/sh", "-c", "command -p sync -- \"$0\" && exec \"$@\"", records));
+        }
+        return line;
     }
 
     private List<String> commandLine(int id) {

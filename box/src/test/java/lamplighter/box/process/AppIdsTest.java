@@ -19,13 +19,21 @@ class AppIdsTest {
         var names = List.of("a.test", "b.test", "c.test", "d.test", "e.test", "f.test", "g.test", "h.test");
         var given = new HashMap<String, Integer>();
         for (String name : names) {
-            given.put(name, new AppIds(records, 100, names.size()).of(name));
+            given.put(name, new AppIds(records, 100, names.size()).of(name).value());
         }
 
         assertThat(given.values()).containsExactlyInAnyOrder(100, 101, 102, 103, 104, 105, 106, 107);
         for (String name : names.reversed()) {
-            assertThat(new AppIds(records, 100, names.size()).of(name)).isEqualTo(given.get(name));
+            assertThat(new AppIds(records, 100, names.size()).of(name).value()).isEqualTo(given.get(name));
         }
+    }
+
+    @Test
+    void aNewRecordIsSyncedByTheAppsOwnProcess() throws IOException {
+        AppUser user = AppUser.parse("200000+", records);
+
+        assertThat(String.join(" ", user.commandLine("shop.test"))).matches(".* sync .*" + records + " setpriv .*");
+        assertThat(user.commandLine("shop.test")).startsWith("setpriv");
     }
 
     @Test

@@ -17,6 +17,7 @@ import lamplighter.protocol.budget.Job;
 import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.operator.hosts.Commit;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -54,6 +55,7 @@ public final class Holding implements Tenure {
     private final CommitQueue commits;
     private final SlotSpace space;
     private final Handover handover;
+    private final LocalTick claimedAt;
     private final StartFailures startFailures = new StartFailures();
 
     /** As in {@link Binding#restarts}: those begun, and those done that the binding does not show yet. */
@@ -81,6 +83,7 @@ public final class Holding implements Tenure {
     Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch) {
         this.ownership = ownership;
         this.context = ownership.context();
+        claimedAt = context.now();
         this.binding = binding;
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
@@ -130,6 +133,11 @@ public final class Holding implements Tenure {
     @Override
     public List<String> failedOn(String app) {
         return startFailures.earlier(binding, app);
+    }
+
+    @Override
+    public List<AppLoad> inheritedFailures() {
+        return context.elapsed(claimedAt, AppLoad.FORGOTTEN_AFTER) ? List.of() : startFailures.inherited(binding);
     }
 
     @Override

@@ -16,6 +16,7 @@ import lamplighter.protocol.Context;
 import lamplighter.protocol.budget.Budget;
 import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.InitialBindings;
 import lamplighter.protocol.roster.Member;
@@ -152,7 +153,8 @@ public final class Holdings {
                         .filter(apps::isBusy)
                         .limit(MOST_BUSY_LISTED)
                         .toList(),
-                apps.load());
+                AppLoad.withInherited(
+                        apps.load(), held.values().stream().flatMap(holding -> holding.inheritedFailures().stream())));
     }
 
     public void reconcile() {

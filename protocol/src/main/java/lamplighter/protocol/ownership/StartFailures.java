@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import lamplighter.protocol.membership.AppLoad;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StartFailures {
     private static final int MOST_MOVES = 2;
+
+    private static final String DOES_NOT_START = " does not start there: ";
 
     /** Why each app does not start, for those that may still move the slot. */
     private final Map<String, String> failing = new TreeMap<>();
@@ -25,6 +28,23 @@ final class StartFailures {
     /** Any thread may ask. */
     List<String> earlier(Binding binding, String app) {
         return recovered.contains(app) ? List.of() : binding.failedOn().getOrDefault(app, List.of());
+    }
+
+    /** The apps for which the slot came here, until they answer. Any thread may ask. */
+    List<AppLoad> inherited(Binding binding) {
+        return !binding.cause().contains(DOES_NOT_START)
+                ? List.of()
+                : binding.failedOn().entrySet().stream()
+                        .filter(app -> !recovered.contains(app.getKey()))
+                        .map(app -> new AppLoad(
+                                app.getKey(),
+                                binding.slot(),
+                                0,
+                                0,
+                                0,
+                                "it did not start on " + String.join(" and ", app.getValue())
+                                        + ", and has not answered since"))
+                        .toList();
     }
 
     /** Whether the slot should move. */
@@ -47,7 +67,7 @@ final class StartFailures {
     String reasonToMove() {
         return failing.entrySet().stream()
                 .findFirst()
-                .map(app -> "app %s does not start there: %s".formatted(app.getKey(), app.getValue()))
+                .map(app -> "app " + app.getKey() + DOES_NOT_START + app.getValue())
                 .orElse(null);
     }
 

@@ -2,6 +2,7 @@ package lamplighter.protocol.ownership;
 
 import java.util.List;
 import java.util.function.Consumer;
+import lamplighter.protocol.membership.AppLoad;
 import org.jspecify.annotations.Nullable;
 
 /** One box's ownership of one slot at one generation. Any thread may use it. */
@@ -31,6 +32,11 @@ public interface Tenure {
 
     /** The app has started on this box. */
     void started(String app);
+
+    /** The apps that failed on earlier owners a short while ago, and have not answered here. */
+    default List<AppLoad> inheritedFailures() {
+        return List.of();
+    }
 
     /** The app's state as last known to be saved, or null before its first commit. */
     byte @Nullable [] state(String app);

@@ -3,6 +3,7 @@ package lamplighter.protocol.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Json;
@@ -19,20 +20,33 @@ class AppLoadTest {
     }
 
     @Test
-    void aBeatNamesTheFailingThenTheBusiestAndThoseWithStreams() {
+    void aBeatNamesTheBusiestAndThoseThatFailOrHaveStreams() {
         List<AppLoad> listed = AppLoad.worthListing(apps(8), false);
 
-        assertThat(listed).hasSize(21);
-        assertThat(listed.subList(0, 3)).map(AppLoad::slot).containsExactly(0, 499, 498);
-        assertThat(listed.getLast().slot()).isEqualTo(1);
+        assertThat(listed).hasSize(22).map(AppLoad::slot).startsWith(499, 498).endsWith(480, 0, 1);
     }
 
     @Test
-    void theListIsBoundedInBytesHoweverLongTheNames() {
-        for (int length : List.of(8, 253)) {
-            assertThat(Json.encode(AppLoad.worthListing(apps(length), true)).length)
-                    .isBetween(3800, 4096);
-        }
+    void theListForHeirsIsBoundedInBytesHoweverLongTheNames() {
+        List<AppLoad> sound = apps(8).subList(2, 500);
+        assertThat(Json.encode(AppLoad.worthListing(sound, true)).length).isBetween(3800, 4096);
+        assertThat(AppLoad.worthListing(apps(253).subList(2, 500), true)).hasSize(20);
+    }
+
+    @Test
+    void failingAppsDisplaceNoOtherAndAListThatIsCutSaysSo() {
+        var all = new ArrayList<>(apps(8));
+        IntStream.range(0, 2000)
+                .forEach(i ->
+                        all.add(new AppLoad("broken-" + i, 7, 0, 0, 0, "it does not start: exited with status 1")));
+
+        List<AppLoad> listed = AppLoad.worthListing(all, false);
+
+        long named = listed.stream().filter(load -> load.trouble() != null).count() - 1;
+        assertThat(named).isGreaterThan(400);
+        assertThat(listed).map(AppLoad::slot).contains(499, 480, 1);
+        assertThat(listed.getLast().trouble()).startsWith((2001 - named) + " more apps are failing");
+        assertThat(Json.encode(listed).length).isLessThan(36 << 10);
     }
 
     private static List<AppLoad> apps(int nameLength) {

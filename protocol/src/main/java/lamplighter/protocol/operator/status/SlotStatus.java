@@ -35,7 +35,10 @@ public record SlotStatus(
         return apps.stream()
                 .filter(load -> load.app().equals(app))
                 .findFirst()
-                .map(load -> load.trouble() == null ? null : "app %s is failing: %s".formatted(app, load.trouble()))
+                .or(() -> apps.stream().filter(AppLoad::standsForTheRest).findAny())
+                .filter(load -> load.trouble() != null)
+                .map(load -> "app %s %s failing: %s"
+                        .formatted(app, load.standsForTheRest() ? "may be" : "is", load.trouble()))
                 .orElse(null);
     }
 

@@ -21,6 +21,7 @@ import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.NoProxy;
@@ -253,6 +254,25 @@ class FleetReportsTest {
 
         assertThatThrownBy(() -> world.await(Confirmation.confirmDown(cluster.context, List.of("a"))))
                 .hasMessageContaining("has not been declared dead");
+    }
+
+    @Test
+    void anAppThatMovedForFailingIsNamedUntilItAnswers() {
+        cluster.add("a.example", null);
+        cluster.startBoxes("a", "b");
+        Tenure first = cluster.serving("a.example");
+
+        first.cannotStart("a.example", "exited with status 1");
+        world.runFor(Duration.ofSeconds(20));
+
+        Tenure second = cluster.serving("a.example");
+        assertThat(second).isNotSameAs(first);
+        assertThat(cluster.explain("a.example").slotStatus().troubleOf("a.example"))
+                .contains("did not start on");
+        second.started("a.example");
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.explain("a.example").slotStatus().troubleOf("a.example"))
+                .isNull();
     }
 
     private List<String> servers() {
