@@ -9,6 +9,6 @@
 **Test.** `RecoveryTest.initRefusesABucketThatWasEmptiedUnderAFleet` fails on 0.4.0. The first case and its control pass.
 
 **Still open** when no box reaches the bucket between the loss and `init`. The fix left to try is for `init` to take its floor from the store's clock, as `recover` does. Its
-price is that the first generation has thirteen digits, in the README's first run and in every test that expects a small one.
+price is that the first generation has thirteen digits, in the README's first run and in every test that expects a small one. `open-bugs/K7-init-restarts-generations.cjs` shows it, and is expected to fail.
 
 **Cost.** None in a sound bucket.
