@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import lamplighter.node.HostPort;
 import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
@@ -114,6 +116,41 @@ class ContainmentTest {
             assertThat(onBox.poll(30, SECONDS)).isNotNull();
         }
         assertThat(ask(chain, chain.box, "neighbour").read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void anEdgeThatStaysShortOfCpuRefusesSomeOfAHotAppsRequestsAndNoneOfANeighbours() throws Exception {
+        Chain chain = chain(1000, 3000);
+        chain.onBox = ContainmentTest::answer;
+        chain.onEdge = exchange -> {
+            exchange.forward(
+                    chain.box, new Envelope(exchange.request().headers().get("Host"), 0, 1, 1));
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        };
+        var refused = new CountDownLatch(1);
+        for (int i = 0; i < 40; i++) {
+            RawClient client = open(chain.client());
+            Thread.startVirtualThread(() -> askUntilClosed(client, refused));
+        }
+
+        assertThat(refused.await(60, SECONDS)).isTrue();
+        assertThat(open(chain.client())
+                        .send("GET / HTTP/1.1\nHost: neighbour\n\n")
+                        .read()
+                        .status())
+                .isEqualTo(200);
+    }
+
+    private static void askUntilClosed(RawClient client, CountDownLatch refused) {
+        try {
+            while (true) {
+                if ("overloaded".equals(client.send(GET).read().refusal())) {
+                    refused.countDown();
+                }
+            }
+        } catch (IOException _) {
+            // The test is over.
+        }
     }
 
     @Test

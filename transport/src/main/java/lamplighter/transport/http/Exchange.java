@@ -126,7 +126,12 @@ public final class Exchange {
     /** On an edge: sends the request to a box in this envelope, or refuses it if it gets no {@link #takePlace place}. */
     public void forward(Upstream box, Envelope route) {
         app = route.app();
-        if (takePlace(box.id(), app)) {
+        if (inbound.isDispatching() && !loop.shedder().admits(app)) {
+            refuse(
+                    SERVICE_UNAVAILABLE,
+                    Answers.OVERLOADED,
+                    "The edge is short of CPU, and this app has the most requests.");
+        } else if (takePlace(box.id(), app)) {
             route.writeTo(request.headers());
             forward(box);
         } else {

@@ -277,6 +277,11 @@ final class Inbound extends Connection {
         return peer;
     }
 
+    /** Whether this is called from within the reading of a request, which so has not been held. */
+    boolean isDispatching() {
+        return dispatching;
+    }
+
     boolean isDraining() {
         return loop.isDraining() || !takesRequests;
     }

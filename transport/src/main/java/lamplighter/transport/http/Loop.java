@@ -34,6 +34,7 @@ final class Loop {
     /** A task with no delay runs once the loop has next looked at its sockets, which a plain task need not wait for. */
     private final BandwidthScheduler bandwidth = new BandwidthScheduler(task -> after(0, task));
 
+    private final LoadShedder shedder = new LoadShedder(task -> after(0, task), System::nanoTime);
     private final DateHeader date = new DateHeader();
     private final Limits limits;
     private final Handler handler;
@@ -183,6 +184,10 @@ final class Loop {
 
     Shares spooledMebibytes() {
         return spooledMebibytes;
+    }
+
+    LoadShedder shedder() {
+        return shedder;
     }
 
     IdleClients idleClients() {

@@ -1,0 +1,15 @@
+# F10: one app's 103 gave other visitors each other's pages
+
+**Found by** an independent test of HTTP.
+
+**How it showed.** Behind the shipped nginx recipe, a 103 in answer to a HEAD made visitors of another app get the wrong page, and the first app's cookie.
+
+**Cause.** The relay passed every interim reply on. nginx 1.22 takes a 103 for the final reply, and reuses the connection while the real one is still to come.
+
+**Fix.** Box and edge pass on only 100 and 101. A status below 100 or above 999, which left the next hop equally unsure of the framing, is a 502.
+
+**Other options.** Mending the recipe would leave deployed copies exposed.
+
+**Test.** `FramingTest.aProxyInFrontGetsOneHeadForEachRequest`. In the case, 0 of 375 visitors got a wrong reply.
+
+**Cost.** Apps lose Early Hints, and a 102 does not extend `--reply-timeout`.

@@ -1,0 +1,75 @@
+package lamplighter.transport.http;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps an event loop that is short of CPU answering (rule 14). Every request waits through several of its passes over the
+ * sockets. Once those have been slow for seconds, an app may begin only a few requests in a pass that is late, and the rest
+ * are refused, which is cheap. An app with few requests is never refused, and neither is any for one pause or burst.
+ */
+final class LoadShedder {
+    private static final int REQUESTS_PER_PASS = 8;
+    private static final long SLOW_PASS = Duration.ofMillis(250).toNanos();
+    private static final long LATE_PASS = Duration.ofMillis(50).toNanos();
+    private static final long MOST_FOR_ONE_PASS = Duration.ofSeconds(1).toNanos();
+    private static final long SHED_FROM = Duration.ofSeconds(2).toNanos();
+
+    /** Shedding makes the passes quick, so it ends only when nothing has been refused for this long. */
+    private static final long CALM = Duration.ofSeconds(5).toNanos();
+
+    private final Consumer<Runnable> afterThisPass;
+    private final LongSupplier clock;
+    private final Map<String, Integer> begun = new HashMap<>();
+    private boolean timing;
+    private long passBegan;
+    private long lastPass;
+    private long shedsUntil;
+
+    /** The time spent in slow passes lately, less the time spent otherwise. */
+    private long behind;
+
+    LoadShedder(Consumer<Runnable> afterThisPass, LongSupplier clock) {
+        this.afterThisPass = afterThisPass;
+        this.clock = clock;
+        passBegan = clock.getAsLong();
+        shedsUntil = passBegan;
+    }
+
+    /** For a request that has just been read. */
+    boolean admits(String app) {
+        long now = clock.getAsLong();
+        if (!timing) {
+            timing = true;
+            behind = Math.max(0, behind - (now - passBegan));
+            passBegan = now;
+            afterThisPass.accept(this::endPass);
+        }
+        boolean late = Math.max(lastPass, now - passBegan) > LATE_PASS;
+        if (begun.merge(app, 1, Integer::sum) <= REQUESTS_PER_PASS || !late || now - shedsUntil >= 0) {
+            return true;
+        }
+        shedsUntil = now + CALM;
+        return false;
+    }
+
+    /** Goes on timing while the loop is busy, since a pass that only carries replies delays requests as much. */
+    private void endPass() {
+        long now = clock.getAsLong();
+        lastPass = now - passBegan;
+        passBegan = now;
+        behind = Math.max(0, behind + (lastPass > SLOW_PASS ? Math.min(lastPass, MOST_FOR_ONE_PASS) : -lastPass));
+        if (behind > SHED_FROM) {
+            behind = SHED_FROM;
+            shedsUntil = now + CALM;
+        }
+        begun.clear();
+        timing = lastPass > LATE_PASS;
+        if (timing) {
+            afterThisPass.accept(this::endPass);
+        }
+    }
+}

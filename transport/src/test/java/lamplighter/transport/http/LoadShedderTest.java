@@ -1,0 +1,57 @@
+package lamplighter.transport.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadShedderTest {
+    private final Queue<Runnable> afterPass = new ArrayDeque<>();
+    private long now;
+    private final LoadShedder shedder = new LoadShedder(afterPass::add, () -> now);
+
+    /** One pass, in which a bystander's request comes last. Returns how many of the hot app's were admitted. */
+    private long pass(int requests, long millis) {
+        long admitted =
+                IntStream.range(0, requests).filter(_ -> shedder.admits("hot")).count();
+        if (requests > 0) {
+            assertThat(shedder.admits("bystander")).isTrue();
+        }
+        now += Duration.ofMillis(millis).toNanos();
+        Runnable end = afterPass.poll();
+        if (end != null) {
+            end.run();
+        }
+        return admitted;
+    }
+
+    @Test
+    void aLoopThatStaysBehindRefusesOnlyTheHotAppAndOnlyUntilItHasCaughtUp() {
+        pass(100, 900);
+        pass(0, 900); // Its replies.
+        assertThat(pass(100, 900)).isEqualTo(100);
+
+        for (int i = 0; i < 200; i++) {
+            assertThat(pass(100, 100)).isEqualTo(8);
+        }
+
+        pass(100, 1);
+        assertThat(pass(100, 1)).isEqualTo(100);
+        pass(0, 6000);
+        pass(100, 100);
+        assertThat(pass(100, 100)).isEqualTo(100);
+    }
+
+    @Test
+    void neitherPausesNorABusyLoopThatKeepsUpCostARequest() {
+        for (int pause = 0; pause < 5; pause++) {
+            assertThat(pass(1000, 40_000)).isEqualTo(1000);
+            for (int i = 0; i < 10; i++) {
+                assertThat(pass(1000, 200)).isEqualTo(1000);
+            }
+        }
+    }
+}
