@@ -1,0 +1,30 @@
+# One connection to the app for each request
+
+0.4.0 reused an app's connection in three cases: on its `Keep-Alive` promise, after a trial while its listen queue was full, and always for a driver's app at an address of its
+own. That gave visitors [each other's pages](bugs/F11-head-body-reaches-another-visitor.md), and failed requests [after an upload](bugs/F74-unread-body-fails-next-visitor.md)
+and [after an outage](bugs/F75-outage-gives-502-to-node-apps.md).
+
+A connection may carry another request only if both ends surely agree where the last exchange ended. Between edge and box they do, since both are ours.
+
+| option | outcome |
+|---|---|
+| Repeat the request that fails | It may have been seen, and a wrong page is no failure. |
+| No reuse after a HEAD, a 204, a 304 or a request with a body | Mends the cases that were found. But Node lets an app write past its `Content-Length`, and nothing can see bytes that have yet to arrive. Not built. |
+| Reuse only after a chunked reply | Keeps the pool, and its races with a freeze and with the app's own timers, for few replies. Not built. |
+| **No reuse** | No promise, trial or pool is left to be wrong. |
+
+The box sends no `Connection: close`. Some servers would then end their replies by closing, which hides a crash.
+
+## Cost
+
+A Node app that answers at once, and 32 clients in a closed loop for 10 s. One run each at a load average of about 50 on 32 cores, so the rates are rough.
+
+| app | | requests a second | mean time | box's CPU for each | app's |
+|---|---|---|---|---|---|
+| On `$PORT` | 0.4.0 | 4,258 | 7.5 ms | 153 µs | 59 µs |
+| | No reuse | 2,797 | 11.4 ms | 317 µs | 192 µs |
+| A driver's, at its own address, with a `list` of 50 ms | 0.4.0 | 7,298 | 4.4 ms | 124 µs | 53 µs |
+| | No reuse | 219 | 146 ms | 789 µs | 324 µs |
+
+The last row is the wait for a listing, which up to 256 connections of an app share. Publishing the app on `$PORT` avoids it. Servers that never promised anything pay as before, but for
+those that cannot accept fast enough: 200 visitors of Python's threaded server got about 260 answers a second, and none failed.
