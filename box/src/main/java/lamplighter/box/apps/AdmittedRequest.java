@@ -1,5 +1,8 @@
 package lamplighter.box.apps;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
+import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
@@ -67,6 +70,7 @@ public final class AdmittedRequest implements Observer {
     private String app = "";
     private @Nullable Route route;
     private @Nullable Recipient recipient;
+    private @Nullable RunFate fate;
     private boolean withApp;
     private boolean gathering;
     private LocalTick since = LocalTick.LONG_AGO;
@@ -200,8 +204,9 @@ public final class AdmittedRequest implements Observer {
     }
 
     /** A wake takes time, so the lease is checked once more before the app sees a byte (rule 12). */
-    void forward(Upstream upstream, @Nullable String key) {
+    void forward(Upstream upstream, @Nullable String key, RunFate ofRun) {
         if (isAllowed()) {
+            fate = ofRun;
             dials++;
             if (key != null) {
                 exchange.request().headers().set(Launcher.KEY_HEADER, key);
@@ -260,6 +265,17 @@ public final class AdmittedRequest implements Observer {
             held.add(this);
         }
         return allowed;
+    }
+
+    @Override
+    public void confirmClose(Consumer<Boolean> byTheApp) {
+        requireNonNull(fate).meantToClose(byTheApp);
+    }
+
+    /** If the app died with its guard, the request is cut off before any answer, so that a read may go to the next owner. */
+    @Override
+    public void lost(Exchange same, String why) {
+        confirmClose(_ -> fail(BAD_GATEWAY, why));
     }
 
     @Override

@@ -119,6 +119,11 @@ public final class GuardedLauncher implements Launcher {
     }
 
     @Override
+    public void ifUnharmed(int run, Runnable then) {
+        guard.ifUnharmed(run, then);
+    }
+
+    @Override
     public void stop(int run) {
         guard.stop(run);
     }

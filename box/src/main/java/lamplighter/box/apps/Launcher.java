@@ -34,6 +34,14 @@ public interface Launcher {
         return null;
     }
 
+    /**
+     * Calls back unless somebody other than the caller has begun to kill the run, or it is dying. Then the run's end is
+     * reported instead.
+     */
+    default void ifUnharmed(int run, Runnable then) {
+        then.run();
+    }
+
     /** Whether every run is known to read a request's body that comes in chunks. */
     default boolean readsChunks() {
         return false;

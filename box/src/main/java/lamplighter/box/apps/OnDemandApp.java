@@ -83,6 +83,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     private int run;
     private @Nullable Upstream upstream;
     private @Nullable String key;
+    private @Nullable RunFate fate;
     private @Nullable HangDetector hangs;
     private LocalTick startedAt = LocalTick.LONG_AGO;
     private LocalTick lastUsed = LocalTick.LONG_AGO;
@@ -123,7 +124,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
                 });
             } else {
                 hangs.asked(request);
-                request.forward(upstream, key);
+                request.forward(upstream, key, requireNonNull(fate));
             }
         } else if (!tenure.isOpen()) {
             request.turnAway(Refusal.MOVING);
@@ -163,6 +164,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             return false;
         }
         run = launched.getAsInt();
+        fate = new RunFate(host.launcher(), run);
         startedAt = traffic.now();
         hasListened = false;
         readsChunks = host.launcher().readsChunks();
@@ -280,6 +282,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     @Override
     public void gone(int goneRun, Ending ending) {
         cancelListenWait();
+        requireNonNull(fate).ended(ending.kind() == Ending.Kind.CLEAN && !ending.leftProcesses());
         boolean blameless =
                 ending.kind() == Ending.Kind.INTERRUPTED || (ending.kind() == Ending.Kind.CLEAN && hasListened);
         String cause = state == State.ENDING ? failure : blameless ? null : ending.why();

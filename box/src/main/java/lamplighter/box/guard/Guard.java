@@ -66,6 +66,7 @@ final class Guard implements Runner.Listener {
             case ToGuard.Stop stop -> apps().stop(stop.run());
             case ToGuard.Kill kill -> apps().kill(kill.run());
             case ToGuard.Confirm(int run) -> apps().confirm(run, runs -> agent.send(new ToAgent.Confirmed(run, runs)));
+            case ToGuard.AskUnharmed(int run) -> apps().ifUnharmed(run, () -> agent.send(new ToAgent.Unharmed(run)));
             case ToGuard.Ping _ -> agent.send(new ToAgent.Alive());
             case ToGuard.Dismiss _ -> end(null);
         }

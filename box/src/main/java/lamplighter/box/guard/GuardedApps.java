@@ -106,6 +106,10 @@ final class GuardedApps implements Runner.Listener {
         runner.confirm(run, stillRuns);
     }
 
+    void ifUnharmed(int run, Runnable then) {
+        runner.ifUnharmed(run, then);
+    }
+
     /** Nothing starts or thaws afterwards. */
     void killAll(Runnable done) {
         waiting.clear();

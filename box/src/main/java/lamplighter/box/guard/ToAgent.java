@@ -28,6 +28,9 @@ sealed interface ToAgent {
     /** Answers the run's oldest open {@link ToGuard.Confirm}. */
     record Confirmed(int run, boolean stillRuns) implements ToAgent {}
 
+    /** Answers {@link ToGuard.AskUnharmed}. */
+    record Unharmed(int run) implements ToAgent {}
+
     /** No process of the run is left. */
     record Gone(int run, Ending ending) implements ToAgent {}
 }

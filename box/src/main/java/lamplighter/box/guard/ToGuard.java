@@ -25,6 +25,9 @@ public sealed interface ToGuard {
 
     record Confirm(int run) implements ToGuard {}
 
+    /** Answered by {@link ToAgent.Unharmed}, or else by the run's end. */
+    record AskUnharmed(int run) implements ToGuard {}
+
     record Ping() implements ToGuard {}
 
     /** The agent has left the fleet by itself, so there is nothing to seal. */

@@ -29,6 +29,10 @@ final class CommandRunner implements Runner {
     private static final System.Logger LOG = System.getLogger(CommandRunner.class.getName());
     private static final Duration FIRST_PAUSE = Duration.ofMillis(4);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
+
+    /** A process that is still there so long after its main thread began to exit lives on in other threads. */
+    private static final Duration EXIT_TIME = Duration.ofSeconds(2);
+
     private static final Duration PATROL_GAP = Duration.ofSeconds(10);
 
     /** For a guard that ranks above its apps only for as long as it keeps lowering their sessions. */
@@ -217,6 +221,25 @@ final class CommandRunner implements Runner {
     }
 
     @Override
+    public void ifUnharmed(int run, Runnable then) {
+        Runnable unlessKilled = () -> {
+            RunState state = states.get(run);
+            if (state != null && state.phase != Phase.KILLING) {
+                then.run();
+            }
+        };
+        boolean firstProcessLives = runsByFirstProcess.entrySet().stream()
+                .filter(first -> first.getValue() == run)
+                .flatMap(first -> ProcessStat.of(first.getKey()).stream())
+                .anyMatch(stat -> !stat.exiting());
+        if (firstProcessLives) {
+            unlessKilled.run();
+        } else {
+            scheduler.after(EXIT_TIME, unlessKilled);
+        }
+    }
+
+    @Override
     public void setFrozen(boolean frozen) {
         thawedEarlier = thawedTime();
         thawedAt = scheduler.now();
@@ -263,6 +286,9 @@ final class CommandRunner implements Runner {
                 frozen || states.entrySet().stream().anyMatch(e -> looksGone.test(e.getKey(), e.getValue()));
         boolean noneEscaped = concludes && escaped.search().noneAtLarge();
         Map.copyOf(states).forEach((run, state) -> {
+            if (state.phase == Phase.KILLING && swept.runsAlive().contains(run)) {
+                state.ending = state.ending.withProcessesLeft();
+            }
             if (noneEscaped && looksGone.test(run, state)) {
                 forget(run, state.ending);
             } else if (state.phase == Phase.TO_BE_ASKED && !frozen) {

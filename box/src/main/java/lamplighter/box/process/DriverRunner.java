@@ -148,6 +148,14 @@ final class DriverRunner implements Runner {
     }
 
     @Override
+    public void ifUnharmed(int run, Runnable then) {
+        DriverRun state = states.get(run);
+        if (state != null && state.isWanted()) {
+            then.run();
+        }
+    }
+
+    @Override
     public void setFrozen(boolean frozen) {
         calls.setFrozen(frozen);
     }

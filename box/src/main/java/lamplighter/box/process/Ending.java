@@ -4,8 +4,9 @@ package lamplighter.box.process;
  * How a run ended.
  *
  * @param why for the log
+ * @param leftProcesses whether any of its processes had to be killed
  */
-public record Ending(Kind kind, String why) {
+public record Ending(Kind kind, String why, boolean leftProcesses) {
     /** What follows for the app's next start. */
     public enum Kind {
         /** It exited with status 0, unasked. */
@@ -17,14 +18,18 @@ public record Ending(Kind kind, String why) {
     }
 
     public static Ending other(String why) {
-        return new Ending(Kind.OTHER, why);
+        return new Ending(Kind.OTHER, why, false);
     }
 
     public static Ending interrupted(String why) {
-        return new Ending(Kind.INTERRUPTED, why);
+        return new Ending(Kind.INTERRUPTED, why, false);
     }
 
     public static Ending exited(int status) {
-        return new Ending(status == 0 ? Kind.CLEAN : Kind.OTHER, "exited with status " + status);
+        return new Ending(status == 0 ? Kind.CLEAN : Kind.OTHER, "exited with status " + status, false);
+    }
+
+    Ending withProcessesLeft() {
+        return new Ending(kind, why, true);
     }
 }

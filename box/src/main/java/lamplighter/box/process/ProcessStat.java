@@ -17,8 +17,10 @@ import java.util.stream.Stream;
  * What {@code /proc/PID/stat} says of a process.
  *
  * @param startTicks when it was forked, in clock ticks since the boot
+ * @param exiting whether its main thread has begun to exit, which it does before the process's sockets close
  */
-record ProcessStat(int pid, String name, int parent, long startTicks) {
+record ProcessStat(int pid, String name, int parent, long startTicks, boolean exiting) {
+    private static final int PF_EXITING = 4;
     private static final String SELF = Long.toString(ProcessHandle.current().pid());
 
     /** Empty if the process is gone. */
@@ -36,7 +38,7 @@ record ProcessStat(int pid, String name, int parent, long startTicks) {
         }
         String name = text.substring(text.indexOf('(') + 1, nameEnds).replaceAll("[^ -~]", "?");
         String[] fields = text.substring(nameEnds + 2).split(" ", -1);
-        return Optional.of(new ProcessStat(pid, name, Integer.parseInt(fields[1]), Long.parseLong(fields[19])));
+        return Optional.of(new ProcessStat(pid, name, Integer.parseInt(fields[1]), Long.parseLong(fields[19]), (Long.parseLong(fields[6]) & PF_EXITING) != 0));
     }
 
     /** The children that one thread started or was given. Empty if it is gone, or the kernel does not show them. */

@@ -24,6 +24,9 @@ public interface Runner {
     /** Whether what listens at its address is found to be the run, after this call. Answers for one run come in the order of the questions. */
     void confirm(int run, Consumer<Boolean> stillRuns);
 
+    /** Calls back unless the run is being killed or is seen to be dying. If it is, its end follows. */
+    void ifUnharmed(int run, Runnable then);
+
     void setFrozen(boolean frozen);
 
     /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */

@@ -74,6 +74,9 @@ class GuardedAppsTest {
         final List<Integer> started = new CopyOnWriteArrayList<>();
 
         @Override
+        public void ifUnharmed(int run, Runnable then) {}
+
+        @Override
         public void setFrozen(boolean frozen) {
             this.frozen = frozen;
         }

@@ -167,7 +167,7 @@ final class Attempt {
             if (byTheApp) {
                 reply.send(LastHttpContent.EMPTY_LAST_CONTENT);
             } else {
-                exchange.broken("it was killed");
+                exchange.broken("it died before it had finished");
             }
         });
     }
