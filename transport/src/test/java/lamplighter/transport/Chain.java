@@ -2,6 +2,7 @@ package lamplighter.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,6 +64,10 @@ final class Chain implements AutoCloseable {
     static Limits limits(int connections, int sockets, long bodyBytes, Duration each) {
         return new Limits(
                 connections, sockets, Limits.CLIENT_HEADER_BYTES, bodyBytes, each, each, each, each, each, LONG);
+    }
+
+    EventLoop loop() {
+        return group.next();
     }
 
     RawClient client() throws IOException {

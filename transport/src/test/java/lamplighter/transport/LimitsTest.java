@@ -133,6 +133,20 @@ class LimitsTest {
     }
 
     @Test
+    void interimRepliesShowThatTheAppIsAtWork() throws Exception {
+        try (var chain = new Chain(Chain.limits(10, 1000, Duration.ofSeconds(4)));
+                var client = chain.client().send(GET);
+                var app = chain.accept()) {
+            for (int i = 0; i < 28; i++) {
+                app.send("HTTP/1.1 102 Processing\n\n");
+                Thread.sleep(250);
+            }
+            app.send(OK);
+            assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void theTimeForAReplyDoesNotRunWhileTheRequestIsHeld() throws IOException {
         try (var chain = new Chain(Chain.limits(10, 1000, Duration.ofSeconds(3)))) {
             chain.onEdge = exchange -> {

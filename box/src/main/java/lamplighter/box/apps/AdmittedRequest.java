@@ -1,13 +1,12 @@
 package lamplighter.box.apps;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
-import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.link.Refusal;
@@ -48,9 +48,6 @@ public final class AdmittedRequest implements Observer {
 
         /** The head of a reply is leaving, or more of one that is no stream. */
         void answering();
-
-        /** The head of a reply, as the app wrote it. */
-        void replied(HttpResponse head);
 
         void ended(AdmittedRequest request);
     }
@@ -134,13 +131,13 @@ public final class AdmittedRequest implements Observer {
         return since;
     }
 
-    /** Reads all of its body for the app. Meanwhile a move waits for it, as for any upload. */
-    void gather(Runnable then) {
+    /** May read all of its body for the app. Meanwhile a move waits for it, as for any upload. */
+    void prepareBodyFor(Upstream upstream, Runnable then) {
         gathering = true;
-        exchange.gather(() -> onceAllowed(then));
+        exchange.prepareBodyFor(upstream, () -> onceAllowed(then));
     }
 
-    /** Its edge no longer has the body, so it waits out a lapse here, for as long as that edge waits for a reply. */
+    /** Its edge may no longer have the body, so it waits out a lapse here, for as long as that edge waits for a reply. */
     private void onceAllowed(Runnable then) {
         if (isAllowed()) {
             gathering = false;
@@ -231,19 +228,16 @@ public final class AdmittedRequest implements Observer {
         exchange.fail(status, "The app may have seen the request, but " + why + ".");
     }
 
+    Duration leaseLeft() {
+        return gate.leaseLeft();
+    }
+
     boolean isAllowed() {
         return gate.mayReply(tenure);
     }
 
     void failForLapse() {
         fail(GATEWAY_TIMEOUT, "the box's lease lapsed");
-    }
-
-    @Override
-    public void replied(HttpResponse head) {
-        if (recipient != null) {
-            recipient.replied(head);
-        }
     }
 
     @Override

@@ -119,6 +119,11 @@ public final class GuardedLauncher implements Launcher {
     }
 
     @Override
+    public Duration freezeTime() {
+        return guard.freezeTime();
+    }
+
+    @Override
     public void ifUnharmed(int run, Runnable then) {
         guard.ifUnharmed(run, then);
     }

@@ -1,15 +1,10 @@
 package lamplighter.box.apps;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
-import static io.netty.handler.codec.http.HttpHeaderNames.SERVER;
-import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +19,7 @@ import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import lamplighter.transport.http.Answers;
+import lamplighter.transport.http.AppServer;
 import lamplighter.transport.http.Upstream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candidate, AdmittedRequest.Recipient {
     /** As long as an edge waits for a reply by default. */
     public static final Duration DEFAULT_HANG_TIMEOUT = Duration.ofSeconds(60);
+
+    /** What an app is left for reading a request before it may be frozen. */
+    private static final Duration TIME_TO_READ = Duration.ofMillis(250);
 
     static final String APP_FAILED = "app-failed";
 
@@ -91,9 +90,6 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     private boolean hasListened;
     private boolean lapsed;
 
-    /** Many servers, and frameworks behind others, take a body with no length for an empty one. */
-    private boolean readsChunks;
-
     /** Why the box ended the run, if that was the app's fault. */
     private @Nullable String failure;
 
@@ -117,12 +113,16 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         if (state == State.AWAKE && upstream != null && hangs != null) {
             forwarded.add(request);
             request.handToApp(traffic.now());
-            if (request.exchange().lacksLength() && !readsChunks) {
-                request.gather(() -> {
+            AppServer server = upstream.requireServer();
+            // Many servers, and frameworks behind others, take a body with no length for an empty one.
+            if (request.exchange().lacksLength() && !host.launcher().readsChunks() && !server.isNode()) {
+                request.prepareBodyFor(upstream, () -> {
                     forwarded.remove(request);
                     serve(request);
                 });
             } else {
+                server.runsFor(
+                        request.leaseLeft().minus(host.launcher().freezeTime()).minus(TIME_TO_READ));
                 hangs.asked(request);
                 request.forward(upstream, key, requireNonNull(fate));
             }
@@ -167,7 +167,6 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         fate = new RunFate(host.launcher(), run);
         startedAt = traffic.now();
         hasListened = false;
-        readsChunks = host.launcher().readsChunks();
         health.launched();
         awaitListening();
         setAwake(true);
@@ -237,15 +236,6 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             awaitListening().poll(upstream.address());
         }
         serve(request);
-    }
-
-    /** Node's own server is the one that is known by its replies, and that hands every app its chunks. */
-    @Override
-    public void replied(HttpResponse head) {
-        HttpHeaders headers = head.headers();
-        readsChunks |= headers.contains(CONNECTION, KEEP_ALIVE, true)
-                && headers.get(KEEP_ALIVE, "").startsWith("timeout=")
-                && !headers.contains(SERVER);
     }
 
     @Override

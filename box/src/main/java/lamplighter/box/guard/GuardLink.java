@@ -61,7 +61,8 @@ public final class GuardLink {
     private volatile Runnable troubleChanged = () -> {};
     private volatile @Nullable String incarnation;
 
-    private record Entry(Run run, Runner.Listener listener, Queue<Consumer<Boolean>> questions) {}
+    private record Entry(
+            Run run, Runner.Listener listener, Queue<Consumer<Boolean>> questions, Queue<Runnable> ifUnharmed) {}
 
     /** Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal. */
     public GuardLink(List<String> guardCommand, @Nullable RunnerSettings runner, Scheduler scheduler)
@@ -167,7 +168,7 @@ public final class GuardLink {
         } catch (IOException e) {
             return neverStarts(lastRun, listener, "could not be given a user: " + e);
         }
-        runs.put(run.id(), new Entry(run, listener, new ArrayDeque<>()));
+        runs.put(run.id(), new Entry(run, listener, new ArrayDeque<>(), new ArrayDeque<>()));
         pipe.send(new ToGuard.Start(run));
         if (!pinging) {
             ping(0);
@@ -194,6 +195,15 @@ public final class GuardLink {
         }
     }
 
+    /** As {@link Runner#ifUnharmed}, after this call. */
+    public void ifUnharmed(int run, Runnable then) {
+        Entry entry = runs.get(run);
+        if (entry != null) {
+            entry.ifUnharmed().add(then);
+            pipe.send(new ToGuard.AskUnharmed(run));
+        }
+    }
+
     /** Lets the guard go without a seal, and waits a little for it to exit. From any thread but the scheduler's. */
     public void dismiss() throws InterruptedException {
         pipe.send(new ToGuard.Dismiss());
@@ -213,7 +223,15 @@ public final class GuardLink {
             }
             case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
             case ToAgent.Confirmed(int run, boolean stillRuns) -> scheduler.execute(() -> confirmed(run, stillRuns));
+            case ToAgent.Unharmed(int run) -> scheduler.execute(() -> unharmed(run));
             case ToAgent.Gone(int run, Ending ending) -> scheduler.execute(() -> reports.gone(run, ending));
+        }
+    }
+
+    private void unharmed(int run) {
+        Entry entry = runs.get(run);
+        if (entry != null) {
+            entry.ifUnharmed().remove().run();
         }
     }
 

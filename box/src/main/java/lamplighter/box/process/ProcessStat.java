@@ -38,7 +38,12 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
         }
         String name = text.substring(text.indexOf('(') + 1, nameEnds).replaceAll("[^ -~]", "?");
         String[] fields = text.substring(nameEnds + 2).split(" ", -1);
-        return Optional.of(new ProcessStat(pid, name, Integer.parseInt(fields[1]), Long.parseLong(fields[19]), (Long.parseLong(fields[6]) & PF_EXITING) != 0));
+        return Optional.of(new ProcessStat(
+                pid,
+                name,
+                Integer.parseInt(fields[1]),
+                Long.parseLong(fields[19]),
+                (Long.parseLong(fields[6]) & PF_EXITING) != 0));
     }
 
     /** The children that one thread started or was given. Empty if it is gone, or the kernel does not show them. */

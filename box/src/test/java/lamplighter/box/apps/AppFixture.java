@@ -58,6 +58,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     Duration prepareLead = Duration.ZERO;
 
     volatile double idleCores;
+    volatile boolean readsChunks;
     volatile boolean listensAtOnce = true;
     volatile boolean stopsAtOnce = true;
     HostedApps apps;
@@ -122,10 +123,6 @@ final class AppFixture implements Launcher, AutoCloseable {
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody().write("data: first\n\n".getBytes(UTF_8));
                 exchange.getResponseBody().flush();
-            }
-            if (path.startsWith("/like-node")) {
-                exchange.getResponseHeaders().set("Connection", "keep-alive");
-                exchange.getResponseHeaders().set("Keep-Alive", "timeout=5");
             }
             if (hung || path.startsWith("/poll") || path.startsWith("/events")) {
                 open.add(exchange);
@@ -207,6 +204,11 @@ final class AppFixture implements Launcher, AutoCloseable {
         }
         launched.add(run);
         return OptionalInt.of(run.id);
+    }
+
+    @Override
+    public boolean readsChunks() {
+        return readsChunks;
     }
 
     @Override

@@ -51,8 +51,8 @@ class ChunkedUploadTest {
     }
 
     @Test
-    void onceItHasAnsweredAsNodeDoesItsUploadsStream() throws Exception {
-        fixture.send("GET", "shop", "/like-node").get();
+    void itStreamsToAnAppThatIsKnownToReadChunks() throws Exception {
+        fixture.readsChunks = true;
 
         var _ = beginUpload();
 

@@ -10,12 +10,12 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
-import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,8 @@ class ReplyEndingsIT {
             assertCutOff(client);
         }
         try (var client = begin("orphan")) {
-            Files.createFile(dir.resolve("go")); // Its first process exits with 0, so the guard kills the one that answers.
+            Files.createFile(
+                    dir.resolve("go")); // Its first process exits with 0, so the guard kills the one that answers.
             assertCutOff(client);
         }
         try (var client = begin("endless")) {
@@ -115,7 +116,8 @@ class ReplyEndingsIT {
     private Daemon startBox(String name) {
         return cluster.box(
                 name,
-                "--app-command=" + dir.resolve("report.py"), Probe.PATH,
+                "--app-command=" + dir.resolve("report.py"),
+                Probe.PATH,
                 "--app-env=FOLDER=" + dir,
                 "--drain-timeout=3m");
     }

@@ -4,7 +4,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
-import io.netty.handler.codec.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import lamplighter.protocol.link.Refusal;
@@ -56,7 +55,7 @@ final class ProxiedRequest extends RoutedRequest implements Observer, Scheduler 
     }
 
     @Override
-    public void replied(HttpResponse head) {
+    public void replied() {
         noteReply();
     }
 

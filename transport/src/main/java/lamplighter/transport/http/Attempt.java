@@ -4,11 +4,14 @@ import static io.netty.handler.codec.http.HttpResponseStatus.CONTINUE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
@@ -18,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  * One try at giving a request to an upstream. It decides the only thing that makes a second try safe: no app saw the
  * request if nothing was written, or if a box answered with a refusal. Every other failure may have reached an app.
  *
- * <p>Only a connection to a box carries another request, since only there do both ends surely agree where an exchange ended.
- * An app may leave a body unread, write past its reply or close unannounced, each too late to be seen, and the next visitor
- * would pay for it.
+ * <p>A connection carries another request only if both ends surely agree where the last exchange ended. A box and an edge
+ * do. An app may leave a body unread, write past its reply or close unannounced, each too late to be seen, so it must prove it.
  */
 final class Attempt {
     private static final int AGE_PER_DIAL_DELAY = 16;
@@ -182,8 +184,11 @@ final class Attempt {
             fail("the reply was malformed");
             return;
         }
-        exchange.replied(head);
-        reusable = upstream.isBox() && HttpUtil.isKeepAlive(head);
+        exchange.replied();
+        reusable = upstream.isBox() ? HttpUtil.isKeepAlive(head) : AppServer.promisesToKeep(head);
+        if (!upstream.isBox() && status >= 200) {
+            upstream.requireServer().replied(head);
+        }
         // An app's request is committed once it is sent, so only a box is ever believed here.
         String reason = upload.isCommitted() ? null : Answers.refusalIn(head);
         if (reason != null) {
@@ -207,7 +212,12 @@ final class Attempt {
             state = State.CONTINUED;
             upload.commit();
             exchange.askForBody();
-        } else if (status >= 200) { // Any other interim reply stops here: nginx, for one, takes it for the final one.
+        } else if (status < 200) {
+            // It shows the edge that the app is at work, and stops there: nginx, for one, takes it for the final reply.
+            if (!upstream.isBox()) {
+                reply.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING));
+            }
+        } else {
             state = State.REPLYING;
             // An app that turns an upload down and closes with the body unread causes a reset.
             resetEndsReply = !upload.isEmpty() && head.status().code() >= 300;
@@ -216,8 +226,8 @@ final class Attempt {
                 endsByClosing = !HttpUtil.isContentLengthSet(head) && !HttpUtil.isTransferEncodingChunked(head);
                 reply.send(head);
             } else {
-                headAlone =
-                        head; // It leaves with its end, or the next hop could reuse a connection that is still busy.
+                // It leaves with its end, or the next hop could reuse a connection that is still busy.
+                headAlone = head;
             }
             exchange.updateFlow();
         }
@@ -308,10 +318,12 @@ final class Attempt {
             connection.closeGently();
         } else if (!replied) {
             connection.close();
-        } else if (reusable && upload.hasEnded() && connection.isClean()) {
+        } else if (!reusable || !upload.hasEnded() || !connection.isClean()) {
+            connection.retire();
+        } else if (upstream.isBox()) {
             loop.acquirer().giveBack(connection);
         } else {
-            connection.retire();
+            loop.acquirer().giveBackIfBusy(connection, exchange.host());
         }
     }
 }

@@ -10,8 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first. One to an app
- * is always new.
+ * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first.
  *
  * <p>If each attempt dialled for itself, the requests released after an outage would start thousands of TLS handshakes,
  * and the delay of those would start more. So attempts that {@linkplain Attempt#dialDelayLeft may wait} share the
@@ -26,6 +25,8 @@ final class ConnectionAcquirer {
     /** A dial that is {@linkplain Upstream#check checked} spends most of its time waiting for a verdict that many can share. */
     private static final int MOST_CHECKED_DIALS = 256;
 
+    private static final int BUSY_APP_CONNECTIONS = 8;
+    private static final Duration IDENTIFY_TIMEOUT = Duration.ofSeconds(10);
     private static final int WAITERS_PER_CONNECTION = 16;
     /** Failed rounds of dials, with no attempt served between them, after which open connections are not waited for. */
     private static final int MOST_FAILURES = 4;
@@ -100,7 +101,51 @@ final class ConnectionAcquirer {
     }
 
     void giveBack(Outbound outbound) {
-        outbound.giveBack(System.nanoTime());
+        giveBack(outbound, System.nanoTime());
+    }
+
+    /**
+     * For a connection that an app has promised to keep. A new one is safer, so it is kept only for a busy app, which may be
+     * unable to accept as fast as requests come, and only if it passes a {@link Probe}.
+     */
+    void giveBackIfBusy(Outbound outbound, String host) {
+        Upstream app = outbound.upstream();
+        if (connections.getOrDefault(app, 0) < BUSY_APP_CONNECTIONS
+                || !app.requireServer().mayBeNode()) {
+            outbound.retire();
+            return;
+        }
+        long sent = System.nanoTime(); // The server's own idle time begins no sooner.
+        new Probe(outbound, loop.limits().upstreamIdle(), agreed -> {
+                    if (agreed) {
+                        giveBack(outbound, sent);
+                    }
+                })
+                .send(host);
+    }
+
+    /** Has an app's server show what it is, on a connection of its own. Calls back whatever comes of it. */
+    void identify(Upstream app, String host, Runnable then) {
+        Future<Channel> dial = loop.dial(app, IDENTIFY_TIMEOUT);
+        count(1);
+        dial.addListener(_ -> {
+            if (!dial.isSuccess()) {
+                closed();
+                then.run();
+                return;
+            }
+            var _ = dial.getNow().closeFuture().addListener(_ -> closed());
+            var outbound = new Outbound(dial.getNow(), app, pool, loop.limits());
+            new Probe(outbound, IDENTIFY_TIMEOUT, _ -> {
+                        outbound.retire();
+                        then.run();
+                    })
+                    .send(host);
+        });
+    }
+
+    private void giveBack(Outbound outbound, long idleSince) {
+        outbound.giveBack(idleSince);
         if (lines.containsKey(outbound.upstream())) {
             loop.execute(() -> serve(outbound.upstream())); // Not from within the read that ended its last reply.
         }

@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -158,11 +159,22 @@ public final class Exchange {
     }
 
     /**
-     * On a box, for a request that {@link #lacksLength}: reads all of its body, which then has a length, and calls back. If
-     * there is no room for it, the request is refused instead. Its edge cannot route it again afterwards.
+     * On a box, for a request that {@link #lacksLength}: calls back once the app has shown that it {@linkplain AppServer#isNode
+     * reads chunks}, or else once all of the body has been read, so that it has a length. In that case its edge cannot route
+     * the request again, and it is refused if there is no room for the body.
      */
-    public void gather(Runnable then) {
-        if (open) {
+    public void prepareBodyFor(Upstream server, Runnable then) {
+        if (server.requireServer().mayBeNode()) {
+            loop.acquirer().identify(server, host(), () -> gatherUnlessNode(server, then));
+        } else {
+            gatherUnlessNode(server, then);
+        }
+    }
+
+    private void gatherUnlessNode(Upstream server, Runnable then) {
+        if (open && (server.requireServer().isNode() || !lacksLength())) {
+            then.run();
+        } else if (open) {
             whenGathered = then;
             upload.gatherIn(new Spool(loop, app, this::gathered, this::reject));
             askForBody();
@@ -421,8 +433,12 @@ public final class Exchange {
         return app;
     }
 
-    void replied(HttpResponse head) {
-        observer.replied(head);
+    String host() {
+        return request.headers().get(HttpHeaderNames.HOST);
+    }
+
+    void replied() {
+        observer.replied();
     }
 
     boolean isUpgrade() {

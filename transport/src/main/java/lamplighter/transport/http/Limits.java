@@ -35,8 +35,8 @@ public record Limits(
     public static final int CLIENT_HEADER_BYTES = 32 * 1024;
 
     /**
-     * A box's peers are edges, which police the clients, so each bound here only backs up the edge's own. It keeps no
-     * idle connection to an app. Some descriptors always remain for the bucket and the guard.
+     * A box's peers are edges, which police the clients, so each bound here only backs up the edge's own. An app's
+     * idle connection is given up after a second. Some descriptors always remain for the bucket and the guard.
      */
     public static final Limits BOX = new Limits(
             Math.min(20_000, percentOfDescriptors(50)),
@@ -48,7 +48,7 @@ public record Limits(
             Duration.ofHours(1),
             Duration.ofHours(1),
             Duration.ofHours(2),
-            Duration.ZERO);
+            Duration.ofSeconds(1));
 
     /** That much of the process's open-file limit. */
     public static int percentOfDescriptors(int percent) {

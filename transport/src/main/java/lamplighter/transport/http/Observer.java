@@ -19,8 +19,8 @@ public interface Observer {
     /** The head of the reply is leaving. */
     default void replying(HttpResponse head) {}
 
-    /** The upstream has sent a head: of a reply, an interim reply or a refusal. It still has its hop-by-hop headers. */
-    default void replied(HttpResponse head) {}
+    /** The upstream has sent a head: of a reply, an interim reply or a refusal. */
+    default void replied() {}
 
     /**
      * The upstream has closed a connection whose reply has no other end. The reply is whole only if the verdict, on the event

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt}. */
+/** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt} or {@link Probe}. */
 final class Outbound extends Connection {
     /** How long a tunnel's last bytes have to arrive. */
     private static final Duration LINGER = Duration.ofSeconds(5);
@@ -26,6 +26,7 @@ final class Outbound extends Connection {
     private final Upstream upstream;
     private final ReplyDecoder decoder;
     private @Nullable Attempt attempt;
+    private @Nullable Probe probe;
     private boolean broken;
     private boolean inputIntact = true;
     private boolean lingering;
@@ -57,12 +58,20 @@ final class Outbound extends Connection {
         decoder.expectReply(headRequest);
     }
 
-    void giveBack(long now) {
+    void lendTo(Probe borrower) {
+        attempt = null;
+        probe = borrower;
+        decoder.expectReply(false);
+        setReading(true);
+    }
+
+    void giveBack(long since) {
         flush();
         attempt = null;
+        probe = null;
         decoder.expectNothing();
         setReading(true);
-        idleSince = now;
+        idleSince = since;
         pool.put(this);
     }
 
@@ -117,10 +126,12 @@ final class Outbound extends Connection {
     public void channelRead(ChannelHandlerContext context, Object piece) {
         if (attempt != null) {
             attempt.received(piece);
+        } else if (probe != null) {
+            probe.received(piece);
         } else {
             ReferenceCountUtil.release(piece);
             if (!lingering) {
-                close(); // Nothing was asked, so it is a box's farewell.
+                close(); // Nothing was asked, so it is a box's farewell or an app's stray bytes.
             }
         }
     }
@@ -144,6 +155,8 @@ final class Outbound extends Connection {
         pool.remove(this);
         if (attempt != null) {
             attempt.fail("the connection closed");
+        } else if (probe != null) {
+            probe.fail();
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's idle connections to boxes. The newest is used first, so that spare ones age out. */
+/** One event loop's idle upstream connections. The newest is used first, so that spare ones age out. */
 final class Pool {
     private final Map<Upstream, ArrayDeque<Outbound>> byUpstream = new HashMap<>();
     private final LinkedHashSet<Outbound> oldestFirst = new LinkedHashSet<>();
@@ -77,6 +77,7 @@ final class Pool {
     }
 
     private boolean isStale(Outbound outbound, long now) {
-        return now - outbound.idleSince() > idleNanos;
+        AppServer server = outbound.upstream().server();
+        return now - outbound.idleSince() > idleNanos || (server != null && !server.runsAt(now));
     }
 }

@@ -27,10 +27,10 @@ final class Spool {
     private static final System.Logger LOG = System.getLogger(Spool.class.getName());
     private static final int MEBIBYTE = 1 << 20;
 
-    /** For all uploads together: 4 GiB, or half of what the temporary folder's disk had free. */
-    static final int ROOM_MEBIBYTES =
-            (int) Math.min(4096, new File(System.getProperty("java.io.tmpdir")).getUsableSpace() / 2 / MEBIBYTE);
+    /** For all uploads together. */
+    static final int ROOM_MEBIBYTES = 4096;
 
+    private static final File FOLDER = new File(System.getProperty("java.io.tmpdir"));
     private static final int MOST_UNWRITTEN = 128 * 1024;
     private static final Executor DISK = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("spool").daemon().factory());
@@ -79,6 +79,9 @@ final class Spool {
             if (open == null) {
                 open = FileChannel.open(Files.createTempFile("lamplighter-upload", null), READ, WRITE, DELETE_ON_CLOSE);
                 file = open;
+            }
+            if (FOLDER.getUsableSpace() < open.size()) {
+                throw new IOException("it would take over half of what is free in " + FOLDER);
             }
             while (bytes.isReadable()) {
                 bytes.readBytes(open, bytes.readableBytes());

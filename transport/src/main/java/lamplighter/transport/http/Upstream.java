@@ -1,5 +1,6 @@
 package lamplighter.transport.http;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param address {@code HOST:PORT}
  * @param key the fingerprint that a box must prove; null for an app, which speaks plain HTTP
  * @param check stands in for a key, for an app whose address another may take
+ * @param server null for a box. It makes each app's upstream equal only to itself.
  */
 public record Upstream(
         String id,
         String address,
         @Nullable String key,
-        @Nullable Check check) {
+        @Nullable Check check,
+        @Nullable AppServer server) {
     /** Decides whether a connection that has just been made leads to the upstream. It is unused until then. */
     @FunctionalInterface
     public interface Check {
@@ -23,7 +26,7 @@ public record Upstream(
     }
 
     public Upstream(String id, String address, @Nullable String key) {
-        this(id, address, key, null);
+        this(id, address, key, null, null);
     }
 
     public static Upstream app(String id, String address) {
@@ -31,7 +34,11 @@ public record Upstream(
     }
 
     public static Upstream app(String id, String address, @Nullable Check check) {
-        return new Upstream(id, address, null, check);
+        return new Upstream(id, address, null, check, new AppServer());
+    }
+
+    public AppServer requireServer() {
+        return Objects.requireNonNull(server);
     }
 
     boolean isBox() {

@@ -1,0 +1,70 @@
+package lamplighter.transport.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.SERVER;
+import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
+
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What is known of the HTTP server of one run of an app. Only Node's own can show what it is, by a {@link Probe}. It hands
+ * every app its chunks, and it accepts only one connection in each turn of its loop. Use it on the relay's event loop.
+ */
+public final class AppServer {
+    private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,9})");
+    private static final int LEAST_TIMEOUT_SECONDS = 2;
+
+    private boolean replied;
+    private boolean promised;
+    private boolean node;
+    private boolean other;
+    private long runsUntil = System.nanoTime();
+
+    public boolean isNode() {
+        return node;
+    }
+
+    /**
+     * The run will not be frozen for this long. Only until then does a request take a connection that was kept: at a thaw the
+     * server's idle timer fires before it reads.
+     */
+    public void runsFor(Duration span) {
+        runsUntil = System.nanoTime() + span.toNanos();
+    }
+
+    boolean runsAt(long now) {
+        return now - runsUntil < 0;
+    }
+
+    /** False once a probe would only bother the app. */
+    boolean mayBeNode() {
+        return !other && (promised || !replied);
+    }
+
+    void replied(HttpResponse head) {
+        replied = true;
+        promised = promised || promisesToKeep(head);
+    }
+
+    /** Returns whether this is Node's answer. */
+    boolean answeredProbe(HttpResponse head) {
+        boolean asNode = head.status().code() == HttpResponseStatus.EXPECTATION_FAILED.code()
+                && head.headers().contains(KEEP_ALIVE)
+                && !head.headers().contains(SERVER);
+        node |= asNode;
+        other = !node;
+        return asNode;
+    }
+
+    /** Whether the server says that it keeps the connection for longer than a box leaves it idle. */
+    static boolean promisesToKeep(HttpResponse head) {
+        Matcher timeout = TIMEOUT.matcher(head.headers().get(KEEP_ALIVE, ""));
+        return HttpUtil.isKeepAlive(head)
+                && timeout.lookingAt()
+                && Long.parseLong(timeout.group(1)) >= LEAST_TIMEOUT_SECONDS;
+    }
+}

@@ -1,0 +1,121 @@
+package lamplighter.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lamplighter.transport.RelayTest.GET;
+import static lamplighter.transport.RelayTest.KEPT;
+import static lamplighter.transport.RelayTest.OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a server that answers the box's probe as Node's does gets chunks, or a second request on a connection. */
+class ProbeTest {
+    private static final String NODES_ANSWER = "HTTP/1.1 417 No\n" + KEPT + "Transfer-Encoding: chunked\n\n0\n\n";
+    private static final String UPLOAD = "POST / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n2\nhi\n";
+
+    @AutoClose
+    final Chain chain = new Chain();
+
+    private final List<RawClient> opened = new ArrayList<>();
+    private volatile Duration untilFreeze = Duration.ofHours(1);
+
+    ProbeTest() throws IOException {
+        chain.onBox = exchange -> {
+            chain.app.requireServer().runsFor(untilFreeze);
+            if (exchange.lacksLength()) {
+                exchange.prepareBodyFor(chain.app, () -> exchange.forward(chain.app));
+            } else {
+                exchange.forward(chain.app);
+            }
+        };
+    }
+
+    @AfterEach
+    void hangUp() throws IOException {
+        for (RawClient each : opened) {
+            each.close();
+        }
+    }
+
+    private RawClient open(RawClient connection) {
+        opened.add(connection);
+        return connection;
+    }
+
+    /** Has the app answer one of many requests, and returns that connection once the probe has been read from it. */
+    private RawClient probedConnection() throws IOException {
+        RawClient client;
+        RawClient app;
+        do {
+            client = open(chain.client()).send(GET);
+            app = open(chain.accept());
+            app.read();
+        } while (opened.size() < 20);
+        app.send(OK);
+        assertThat(client.read().body()).isEqualTo("ok");
+        assertThat(app.read().line()).isEqualTo("OPTIONS * HTTP/1.1");
+        return app;
+    }
+
+    /** Lets the box read what the app has written. */
+    private void awaitBox() throws Exception {
+        chain.loop().schedule(() -> {}, 1, SECONDS).get();
+    }
+
+    @Test
+    void aBusyAppThatAnswersItGetsTheNextRequestOnThatConnection() throws Exception {
+        RawClient app = probedConnection().send(NODES_ANSWER);
+        awaitBox();
+
+        RawClient next = open(chain.client()).send(GET);
+
+        assertThat(app.read().line()).isEqualTo("GET / HTTP/1.1");
+        app.send(OK);
+        assertThat(next.read().body()).isEqualTo("ok");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"late bytes" + NODES_ANSWER, OK + NODES_ANSWER, NODES_ANSWER + NODES_ANSWER, OK})
+    void anythingElseEndsTheConnection(String bytes) throws IOException {
+        assertThat(probedConnection().send(bytes).rest()).isEmpty();
+    }
+
+    @Test
+    void aKeptConnectionIsNotUsedWhenTheAppMayBeFrozen() throws Exception {
+        RawClient app = probedConnection().send(NODES_ANSWER);
+        awaitBox();
+        untilFreeze = Duration.ZERO;
+
+        open(chain.client()).send(GET);
+
+        assertThat(app.rest()).isEmpty();
+        assertThat(open(chain.accept()).read().line()).isEqualTo("GET / HTTP/1.1");
+    }
+
+    @Test
+    void theUploadThatWakesSuchAnAppStreams() throws IOException {
+        open(chain.client()).send(UPLOAD);
+        assertThat(chain.serve(NODES_ANSWER).line()).isEqualTo("OPTIONS * HTTP/1.1");
+
+        RawClient app = open(chain.accept());
+        assertThat(app.head().headers()).containsEntry("Transfer-Encoding", "chunked");
+        assertThat(app.chunk()).isEqualTo("hi");
+    }
+
+    @Test
+    void aPromiseAloneGetsNoChunks() throws IOException {
+        RawClient client = open(chain.client()).send(UPLOAD);
+        assertThat(chain.serve(OK).line()).isEqualTo("OPTIONS * HTTP/1.1");
+        client.send("0\n\n");
+
+        assertThat(chain.serve(OK).headers()).containsEntry("Content-Length", "2");
+    }
+}
