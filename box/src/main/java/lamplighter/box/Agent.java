@@ -29,6 +29,7 @@ import lamplighter.protocol.box.Memory;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.Spans;
 import lamplighter.transport.BoxPort;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
@@ -42,7 +43,7 @@ public final class Agent implements AutoCloseable {
     /** Beyond the apps' own time, how long a drain may take: two minutes for its turn among the boxes that are shutting down, and the writes. */
     private static final Duration DRAIN_ALLOWANCE = Duration.ofSeconds(125);
 
-    /** Edges close their idle connections when told to; this is for those that do not. */
+    /** The least that a box waits for edges to close their connections when told to. */
     private static final Duration FAREWELL = Duration.ofMillis(500);
 
     private final AgentSettings settings;
@@ -178,10 +179,12 @@ public final class Agent implements AutoCloseable {
         Duration limit = DRAIN_ALLOWANCE
                 .plus(settings.timeouts().drain().multipliedBy(2))
                 .plus(settings.timeouts().stop());
+        // An edge reads that farewell only after the reply before it, which may still be on its way to a slow client.
+        Duration delivery = Spans.max(FAREWELL, settings.timeouts().drain());
         return node.<Boolean>start(done -> box.drain(() -> done.accept(!box.drainMetDamage())))
                 .completeOnTimeout(false, limit.toMillis(), MILLISECONDS)
                 .thenCompose(left ->
-                        relay.drain().thenApply(_ -> left).completeOnTimeout(left, FAREWELL.toMillis(), MILLISECONDS));
+                        relay.drain().thenApply(_ -> left).completeOnTimeout(left, delivery.toMillis(), MILLISECONDS));
     }
 
     /** Stops serving for good. */

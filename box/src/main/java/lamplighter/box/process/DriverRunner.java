@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Runs {@code --app-driver}: keeps a {@link DriverRun} for each app, and gives one to each leftover that it must kill.
  */
 final class DriverRunner implements Runner {
+    private static final Duration RELIST_PAUSE = Duration.ofMillis(250);
     private static final System.Logger LOG = System.getLogger(DriverRunner.class.getName());
     private static final Duration HUNT_RETRY = Duration.ofSeconds(3);
     private static final Duration PATROL_GAP = Duration.ofSeconds(2);
@@ -132,6 +133,11 @@ final class DriverRunner implements Runner {
     public void confirm(int run, Consumer<Boolean> stillRuns) {
         listings.share(outcome -> {
             DriverRun state = states.get(run);
+            if (state != null && state.isWanted() && !(outcome instanceof Done)) {
+                // A listing that failed says nothing of the app, which a "no" would get killed.
+                scheduler.after(RELIST_PAUSE, () -> confirm(run, stillRuns));
+                return;
+            }
             boolean listed = state != null && outcome instanceof Done(List<String> apps) && apps.contains(state.app());
             if (state != null) {
                 killIfUnlisted(state, outcome);
