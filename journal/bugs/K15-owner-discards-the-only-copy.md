@@ -1,0 +1,23 @@
+# K15: an owner discards the only copy of its state
+
+**Found by** the documents, which described it. An independent test of recovery then showed it.
+
+**How it showed.** A slot's object was deleted. Its owner served on with the confirmed state in memory, `status` exited 0, and `recover` then started the app from nothing.
+
+**Cause.** An owner read its binding only when a write was refused, and then gave the slot up.
+
+**Fix.** Owners check their bindings in turn (`BindingChecks`), which also finds one that went back. An owner whose binding is missing or corrupt reads the roster.
+If that is sound and still lists it, and no release of its own can have landed, nobody has a later state. It writes its copy back, and hands the slot over.
+
+| trap | answer |
+|---|---|
+| The whole bucket was emptied | The read of the roster ends the incarnation first. |
+| An operator's order was lost with the object | A command counts an order as left to the next claim only if the binding holds it. This is by reasoning, and has no test. |
+| The heir saw the loss, and used to give up for good | It looks again every 10 s, but takes only a binding that changed hands after the loss, and so no old copy that somebody has put there. |
+| The binding went back, and is not lost | It is not written over, since that may be a restore that the operator wants. The fleet halts. |
+
+**What is left.** A round takes 10 s, or about 80 s at 600 boxes and 8,192 slots. An owner that dies or is halted before its check takes the state with it.
+
+**Tests.** `LostBindingTest`, and `DamageIT.anOwnerWritesItsLostBindingBack`. An older test that expected the slot to go dark now kills the owner first.
+
+**Cost.** Conditional reads of up to a twentieth of the spare rate, only for slots with state, and none while the bucket is strained.
