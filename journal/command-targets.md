@@ -12,7 +12,7 @@ a command safe to repeat but not to resume: after its repeat had been confirmed,
 3. **An unknown outcome is reported as unknown.** So is a row of which the catalog cannot say whether it is still the same grant.
 4. **What was not loaded is not absent.** The draft asks for it, and the batch runs again.
 
-Nothing is stored in a new form, since 0.4.0 runs beside this release and drops what it does not know.
+Release 0.4.0 runs beside this one and drops what it does not know, so the only new thing stored is a mark that may be lost.
 
 ## Telling one grant from the next
 
@@ -32,19 +32,21 @@ once the floor rose at the start of the move.
 
 ## Telling a removal from a move
 
-A name that falls to a wildcard is stored as moving to the wildcard's app, and so is one that `--replace` gives to that app. Now every
-addition also writes a tombstone in the app that the name is going to, with the same version. A move to the wildcard's app without one is a
-removal. That tombstone also takes the app's name and slot at once, and shows a deletion what is coming without a search of every page.
-Its floor is -1 if nothing was ever served there, so that an edge which finishes the move fences no more than the command would have.
+A name that falls to a wildcard is stored as moving to the wildcard's app, and so is one that `--replace` gives to that app. A removal's
+row has a `+` before its version. Older releases read that as the number's sign, and leave it out if they write the row again.
 
-Marking the removal instead would put a row for every removed name into the wildcard's one page.
+The first version stored no mark. Every addition writes a tombstone in the app that the name is going to, so it took a move without one for a
+removal. But 0.4.0 writes none, and an independent test of the fix saw an edge drop a name whose `--replace` by 0.4.0 had been interrupted. With
+the mark, whatever is in doubt keeps the name. A row of its own for the mark would have let a removal overfill a page.
+
+That tombstone stays: it takes the app's name and slot at once, and shows a deletion what is coming without a search of every page. Its floor
+is -1 if nothing was ever served there, so that an edge which finishes the move fences no more than the command would have.
 
 ## Beside 0.4.0
 
 | an older node | what follows |
 |---|---|
-| finishes a removal | The name becomes an exact one of the wildcard's app. A command that is still running removes that too; after one that was killed, run `hosts remove`. |
-| is killed in a `--replace` to the wildcard's own app | The name falls to that wildcard, and the same app serves it. |
+| finishes a removal, or commits anything during one | The name becomes an exact one of the wildcard's app. A command that is still running removes that too; after one that was killed, run `hosts remove`. |
 | finishes a move | It also fences the new app's slot: one more handover. |
 
 One run of 45 random commands of both releases, against a box and an edge of each, with some killed at their first write and repeated, ended each

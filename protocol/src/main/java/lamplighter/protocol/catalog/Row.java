@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the catalog version that wrote this row
  * @param movingTo on a tombstone: the app that gets the hostname once this slot is fenced. It counts only while the
  *     hostname has no live row. If it is the row's own app, the hostname is arriving, and no other row had it.
+ * @param isLeaving the move is a removal, at whose end the hostname falls to the wildcard that this app had. Releases up
+ *     to 0.4.0 skip this, and drop it when they write the row again.
  */
 public record Row(
         String hostname,
@@ -25,7 +26,8 @@ public record Row(
         long floor,
         Status status,
         long version,
-        @Nullable String movingTo) {
+        @Nullable String movingTo,
+        boolean isLeaving) {
     /** The order of rows in a page. Two rows compare equal when they have the same key. */
     public static final Comparator<Row> BY_KEY =
             Comparator.comparing(Row::hostname).thenComparing(Row::app);
@@ -38,6 +40,9 @@ public record Row(
     /** Follows the status. */
     static final char MOVING_TO = '>';
 
+    /** Precedes the version, where older releases take it for the number's sign. */
+    private static final String LEAVING = "+";
+
     public enum Status {
         LIVE,
         /** Taken from the app, which keeps its state. */
@@ -48,6 +53,11 @@ public record Row(
 
     public Row(String hostname, String app, int slot, long floor, Status status, long version) {
         this(hostname, app, slot, floor, status, version, null);
+    }
+
+    public Row(
+            String hostname, String app, int slot, long floor, Status status, long version, @Nullable String movingTo) {
+        this(hostname, app, slot, floor, status, version, movingTo, false);
     }
 
     /** Among one hostname's rows: the live one, or else the moving one. */
@@ -78,22 +88,6 @@ public record Row(
         return isLive() || movingTo == null ? app : movingTo;
     }
 
-    /**
-     * Whether this move is a removal, at whose end the hostname falls to a wildcard. It names the app that had the
-     * wildcard. So may any other move, but that one also writes a tombstone in that app, with the same version.
-     */
-    public boolean isLeaving(Function<String, List<Row>> rowsOfHostname) {
-        String name = isLive() || movingTo == null || isArriving() ? null : Hostname.wildcardOver(hostname);
-        if (name == null) {
-            return false;
-        }
-        Row wildcard = ofApp(rowsOfHostname.apply(name), holder());
-        Row ready = ofApp(rowsOfHostname.apply(hostname), holder());
-        return wildcard != null
-                && (wildcard.isLive() || wildcard.version >= version)
-                && (ready == null || ready.version != version);
-    }
-
     public boolean isMoving() {
         return movingTo != null;
     }
@@ -108,14 +102,14 @@ public record Row(
     }
 
     public Row with(Status newStatus, long newVersion) {
-        return new Row(hostname, app, slot, floor, newStatus, newVersion, movingTo);
+        return new Row(hostname, app, slot, floor, newStatus, newVersion, movingTo, isLeaving);
     }
 
     public Row withMovingTo(@Nullable String heir, long newVersion) {
         return new Row(hostname, app, slot, floor, status, newVersion, heir);
     }
 
-    /** The stored form: {@code hostname app slot floor status[>app] version}. */
+    /** The stored form: {@code hostname app slot floor status[>app] [+]version}. */
     @JsonValue
     String line() {
         String storedApp = app.equals(hostname) ? SAME_AS_HOSTNAME : app;
@@ -130,6 +124,7 @@ public record Row(
                 + status.name().charAt(0)
                 + (movingTo == null ? "" : MOVING_TO + movingTo)
                 + ' '
+                + (isLeaving ? LEAVING : "")
                 + version;
     }
 
@@ -153,7 +148,8 @@ public record Row(
                     default -> throw malformed(line);
                 },
                 Long.parseLong(line, version, line.length(), 10),
-                line.charAt(status + 1) == MOVING_TO ? line.substring(status + 2, version - 1) : null);
+                line.charAt(status + 1) == MOVING_TO ? line.substring(status + 2, version - 1) : null,
+                line.startsWith(LEAVING, version));
     }
 
     private static int nextField(String line, int from) {

@@ -71,6 +71,14 @@ class CatalogFormatTest {
     }
 
     @Test
+    void aLeavingRow() {
+        var row = new Row("shop.example", "old", 3, 0, Row.Status.REMOVED, 12, "wild", true);
+
+        assertThat(row.line()).isEqualTo("shop.example old 3 0 R>wild +12");
+        assertThat(Row.parse(row.line())).isEqualTo(row);
+    }
+
+    @Test
     void aMovingRow() {
         var row = new Row("shop.example", "old", 3, 0, Row.Status.REMOVED, 12, "new");
 

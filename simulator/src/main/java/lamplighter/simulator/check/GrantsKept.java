@@ -117,7 +117,7 @@ public final class GrantsKept extends Checker implements ObjectTable.Watcher {
 
     private @Nullable String holder(String hostname) {
         Row row = Row.current(rowsOf(hostname));
-        return row == null || row.isLeaving(this::rowsOf) ? null : row.holder();
+        return row == null || row.isLeaving() ? null : row.holder();
     }
 
     private List<Row> rowsOf(String hostname) {

@@ -174,8 +174,7 @@ final class Addition {
             firstRead.fix(draft, assignments.stream().map(Assignment::hostname).toList());
             for (int i = 0; i < assignments.size(); i++) {
                 Row row = firstRead.current(assignments.get(i).hostname());
-                alreadyTrue.set(
-                        i, row != null && !draft.wasLeaving(row) && satisfies(assignments.get(i), row.holder()));
+                alreadyTrue.set(i, row != null && !row.isLeaving() && satisfies(assignments.get(i), row.holder()));
             }
         }
     }
@@ -194,7 +193,7 @@ final class Addition {
     /** The app that has the hostname or is getting it. */
     private static @Nullable String holder(CatalogDraft draft, String hostname) {
         Row row = draft.current(hostname);
-        return row == null || draft.isLeaving(row) ? null : row.holder();
+        return row == null || row.isLeaving() ? null : row.holder();
     }
 
     private static boolean satisfies(Assignment assignment, @Nullable String holder) {

@@ -124,7 +124,7 @@ final class AppDeletion {
 
     private FirstRead.Age age(CatalogDraft draft, Row row) {
         Row current = draft.current(row.hostname());
-        if (current != null && current.holder().equals(app) && !draft.isLeaving(current)) {
+        if (current != null && current.holder().equals(app) && !current.isLeaving()) {
             return FirstRead.Age.LATER;
         }
         return removal.ended(row) ? FirstRead.Age.KNOWN : firstRead.age(draft, row);

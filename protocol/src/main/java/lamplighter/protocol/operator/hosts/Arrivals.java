@@ -54,7 +54,7 @@ final class Arrivals {
         var moving = new ArrayList<Row>();
         for (String hostname : hostnames) {
             Row row = draft.moving(hostname);
-            if (row != null && !draft.isLeaving(row)) {
+            if (row != null && !row.isLeaving()) {
                 moving.add(row);
             }
         }

@@ -215,15 +215,6 @@ final class CatalogDraft {
         return Row.current(rowsOf(hostname));
     }
 
-    /** See {@link Row#isLeaving}. */
-    boolean isLeaving(Row row) {
-        return row.isLeaving(this::rowsOf);
-    }
-
-    boolean wasLeaving(Row row) {
-        return row.isLeaving(this::storedRowsOf);
-    }
-
     /** Whether the row is what the commit that ended that move made live. It wrote the move's tombstone again. */
     boolean ends(Row row, Row move) {
         Row source = Row.ofApp(rowsOf(move.hostname()), move.app());
@@ -302,7 +293,7 @@ final class CatalogDraft {
 
     /**
      * Has edges hold the hostname until it is live in that app. The app gets a tombstone for it at once, which takes the
-     * app's name and slot, shows a deletion of the app what is coming, and tells this move from a removal.
+     * app's name and slot, and shows a deletion of the app what is coming.
      */
     void beginMove(String hostname, String app) {
         Row current = current(hostname);
@@ -324,7 +315,15 @@ final class CatalogDraft {
     /** Has edges hold the hostname until it falls to the wildcard of that app. Returns the row as it now stands. */
     Row beginLeaving(Row live, String wildcardsApp) {
         endMove(live.hostname());
-        Row leaving = live.with(Row.Status.REMOVED, version).withMovingTo(wildcardsApp, version);
+        Row leaving = new Row(
+                live.hostname(),
+                live.app(),
+                live.slot(),
+                live.floor(),
+                Row.Status.REMOVED,
+                version,
+                wildcardsApp,
+                true);
         put(leaving);
         return leaving;
     }

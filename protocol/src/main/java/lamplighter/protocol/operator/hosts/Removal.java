@@ -113,13 +113,12 @@ final class Removal {
     private boolean isDue(CatalogDraft draft, String hostname) {
         Row row = draft.current(hostname);
         Row first = firstRead.current(hostname);
-        if (row == null || draft.isLeaving(row)) {
+        if (row == null || row.isLeaving()) {
             return row != null;
         }
-        // An edge of release 0.4.0 or older ends a removal's move by making the name an exact one of the wildcard's
-        // app.
+        // Release 0.4.0 takes it for any other move, which ends as an exact name of the wildcard's app.
         Row ours = taken.get(hostname);
-        if (ours != null && draft.ends(row, ours)) {
+        if (ours != null && (row.equals(ours.withMovingTo(ours.movingTo(), ours.version())) || draft.ends(row, ours))) {
             return true;
         }
         if (first == null || !first.holder().equals(row.holder())) {

@@ -102,7 +102,15 @@ final class DamagedCatalog {
             int slot =
                     apps.computeIfAbsent(row.app(), app -> head == null ? state.slotOf(app, row.slot()) : row.slot());
             Row.Status status = row.isLive() && !live.add(row.hostname()) ? Row.Status.REMOVED : row.status();
-            rows.add(new Row(row.hostname(), row.app(), slot, row.floor(), status, row.version(), row.movingTo()));
+            rows.add(new Row(
+                    row.hostname(),
+                    row.app(),
+                    slot,
+                    row.floor(),
+                    status,
+                    row.version(),
+                    row.movingTo(),
+                    row.isLeaving()));
         }
         return rows;
     }

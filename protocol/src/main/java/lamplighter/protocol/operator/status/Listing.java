@@ -46,7 +46,7 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
         return Session.once(context, Listing::catalog)
                 .thenApply(read -> Stream.concat(
                                 read.rows().filter(Row::isLive),
-                                read.moving().stream().filter(row -> !row.isLeaving(read::ofHostname)))
+                                read.moving().stream().filter(row -> !row.isLeaving()))
                         .sorted(Row.BY_KEY)
                         .map(row -> new Assignment(row.hostname(), row.holder()))
                         .toList());

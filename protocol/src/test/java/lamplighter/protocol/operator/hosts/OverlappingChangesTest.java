@@ -1,17 +1,20 @@
 package lamplighter.protocol.operator.hosts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static lamplighter.protocol.operator.hosts.Interruptions.interrupt;
+import static lamplighter.protocol.operator.hosts.Interruptions.takeCare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import lamplighter.protocol.CutPath;
+import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
-import lamplighter.protocol.catalog.CatalogFollower;
+import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.status.Listing;
@@ -44,7 +47,7 @@ class OverlappingChangesTest {
 
     @Test
     void aHostnameThatIsAddedWhileItMovesGetsItsAppsSlot() {
-        interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, "green")), true, Progress.NONE));
+        interrupt(cluster, hosts -> hosts.add(List.of(new Assignment(SHOP, "green")), true, Progress.NONE));
 
         cluster.add(SHOP, null);
 
@@ -61,7 +64,7 @@ class OverlappingChangesTest {
 
     @Test
     void norIsOneThatAHostnameIsMovingTo() {
-        interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, "next.test")), true, Progress.NONE));
+        interrupt(cluster, hosts -> hosts.add(List.of(new Assignment(SHOP, "next.test")), true, Progress.NONE));
 
         assertThatThrownBy(() -> cluster.add("next.test", null)).hasMessageContaining("--app");
     }
@@ -77,7 +80,7 @@ class OverlappingChangesTest {
     @Test
     void anImportsFirstCommitDecidesForAllOfIt() {
         var file = List.of(new Assignment("acme.w.test", "acme"), new Assignment("acme.test", "acme"));
-        interrupt(hosts -> hosts.add(file, false, Progress.NONE));
+        interrupt(cluster, hosts -> hosts.add(file, false, Progress.NONE));
 
         assertThatThrownBy(() -> cluster.add("acme.test", "other")).hasMessageContaining("belongs to app acme");
         assertThat(assignments()).containsAll(file);
@@ -106,11 +109,11 @@ class OverlappingChangesTest {
 
     @Test
     void aRemovalThatOutlivesItsWildcardRevivesNoApp() {
-        interrupt(hosts -> hosts.remove(List.of(UNDER), Progress.NONE));
+        interrupt(cluster, hosts -> hosts.remove(List.of(UNDER), Progress.NONE));
         assertThat(assignments()).extracting(Assignment::hostname).doesNotContain(UNDER);
         world.await(cluster.changes.deleteApp("site"));
 
-        takeCare();
+        takeCare(cluster);
 
         assertThat(assignments()).extracting(Assignment::app).containsOnly(SHOP, "green");
     }
@@ -131,7 +134,7 @@ class OverlappingChangesTest {
         var stalled = new HostChanges(path.context()).remove(List.of(SHOP), Progress.NONE);
         world.runUntil(path::isCut);
         cluster.remove(SHOP);
-        interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, SHOP)), false, Progress.NONE));
+        interrupt(cluster, hosts -> hosts.add(List.of(new Assignment(SHOP, SHOP)), false, Progress.NONE));
 
         path.mend();
         world.await(stalled);
@@ -152,11 +155,34 @@ class OverlappingChangesTest {
     }
 
     @Test
+    void anOlderReleasesMoveToTheWildcardsAppIsNoRemoval() {
+        interrupt(cluster, hosts -> hosts.remove(List.of(UNDER), Progress.NONE));
+        rewriteAsAnOlderRelease();
+
+        takeCare(cluster);
+
+        assertThat(assignments()).contains(new Assignment(UNDER, "site"));
+    }
+
+    @Test
+    void aRemovalGoesOnThoughAnOlderReleaseWritesItsRowAgain() {
+        long version = cluster.head().version();
+        var removal = cluster.changes.remove(List.of(UNDER), Progress.NONE);
+        world.runUntil(() -> cluster.head().version() > version);
+        rewriteAsAnOlderRelease();
+
+        assertThat(world.await(removal)).isOne();
+        takeCare(cluster);
+
+        assertThat(assignments()).extracting(Assignment::hostname).doesNotContain(UNDER);
+    }
+
+    @Test
     void aDeletionEndsAMoveIntoItsApp() {
-        interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, "green")), true, Progress.NONE));
+        interrupt(cluster, hosts -> hosts.add(List.of(new Assignment(SHOP, "green")), true, Progress.NONE));
 
         assertThat(world.await(cluster.changes.deleteApp("green"))).isEqualTo(2);
-        takeCare();
+        takeCare(cluster);
 
         assertThat(assignments()).extracting(Assignment::app).containsOnly("api", "site");
     }
@@ -206,32 +232,24 @@ class OverlappingChangesTest {
 
     @Test
     void aMoveThatCannotEndHoldsUpNoOther() {
-        interrupt(hosts ->
-                hosts.add(List.of(new Assignment(SHOP, "one"), new Assignment(UNDER, "two")), true, Progress.NONE));
+        interrupt(
+                cluster,
+                hosts -> hosts.add(
+                        List.of(new Assignment(SHOP, "one"), new Assignment(UNDER, "two")), true, Progress.NONE));
         world.erase(Binding.key(0));
 
-        takeCare();
+        takeCare(cluster);
 
         assertThat(cluster.rows()).extracting(Row::app).contains("two").doesNotContain("one");
     }
 
+    private void rewriteAsAnOlderRelease() {
+        String head = new String(Json.encode(cluster.head().reserving(0, "old")), UTF_8);
+        assertThat(head).contains(">site +");
+        world.store(CatalogHead.KEY, head.replace(">site +", ">site ").getBytes(UTF_8));
+    }
+
     private List<Assignment> assignments() {
         return world.await(Listing.assignments(cluster.context));
-    }
-
-    private void interrupt(Function<HostChanges, CompletableFuture<?>> command) {
-        TestWorld.Machine operator = world.machine("interrupted");
-        long version = cluster.head().version();
-        var _ = command.apply(new HostChanges(operator.context()));
-        world.runUntil(() -> cluster.head().version() > version);
-        operator.kill();
-    }
-
-    private void takeCare() {
-        var edge = world.context("edge");
-        var follower = new CatalogFollower(edge, () -> {});
-        follower.start();
-        new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
-        world.runFor(Duration.ofSeconds(20));
     }
 }

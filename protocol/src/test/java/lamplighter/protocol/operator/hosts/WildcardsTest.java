@@ -1,16 +1,14 @@
 package lamplighter.protocol.operator.hosts;
 
+import static lamplighter.protocol.operator.hosts.Interruptions.interrupt;
+import static lamplighter.protocol.operator.hosts.Interruptions.takeCare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import lamplighter.protocol.Context;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
-import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,7 +107,7 @@ class WildcardsTest {
         cluster.add(WILDCARD, "first");
 
         passesTo("young", () -> {
-            interrupt(hosts -> hosts.add(List.of(new Assignment(WILDCARD, "young")), true, Progress.NONE));
+            interrupt(cluster, hosts -> hosts.add(List.of(new Assignment(WILDCARD, "young")), true, Progress.NONE));
             cluster.remove(SHOP);
         });
     }
@@ -119,8 +117,8 @@ class WildcardsTest {
         cluster.add(WILDCARD, "old");
 
         passesTo("young", () -> {
-            interrupt(hosts -> hosts.add(List.of(new Assignment(SHOP, "young")), false, Progress.NONE));
-            takeCare();
+            interrupt(cluster, hosts -> hosts.add(List.of(new Assignment(SHOP, "young")), false, Progress.NONE));
+            takeCare(cluster);
         });
     }
 
@@ -130,8 +128,8 @@ class WildcardsTest {
         cluster.add(WILDCARD, "young");
 
         passesTo("young", () -> {
-            interrupt(hosts -> hosts.remove(List.of(SHOP), Progress.NONE));
-            takeCare();
+            interrupt(cluster, hosts -> hosts.remove(List.of(SHOP), Progress.NONE));
+            takeCare(cluster);
         });
 
         assertThat(cluster.explain(SHOP).rows().getFirst().hostname()).isEqualTo(WILDCARD);
@@ -188,21 +186,5 @@ class WildcardsTest {
         assertThat(cluster.admitting(before, staleVersion)).isEmpty();
         world.runFor(Duration.ofSeconds(3));
         assertThat(cluster.serving(SHOP).generation()).isGreaterThan(generation);
-    }
-
-    private void interrupt(Function<HostChanges, CompletableFuture<?>> command) {
-        TestWorld.Machine operator = world.machine("interrupted");
-        long version = cluster.head().version();
-        var _ = command.apply(new HostChanges(operator.context()));
-        world.runUntil(() -> cluster.head().version() > version);
-        operator.kill();
-    }
-
-    private void takeCare() {
-        Context edge = world.context("edge");
-        var follower = new CatalogFollower(edge, () -> {});
-        follower.start();
-        new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
-        world.runFor(Duration.ofSeconds(20));
     }
 }
