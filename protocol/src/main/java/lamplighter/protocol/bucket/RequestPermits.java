@@ -7,4 +7,7 @@ public interface RequestPermits {
 
     /** Runs the task, which sends one request, now or later. */
     void await(Runnable send);
+
+    /** A write with a body of this size is about to ask for its turn. */
+    default void uploading(int bytes) {}
 }

@@ -1,17 +1,28 @@
 package lamplighter.protocol.budget;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.RequestPermits;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
 
 /** Work that begins in its turn. That turn pays for its first request, and each later one takes another. */
 public final class Job {
+    /** A smaller body weighs less than the request around it. */
+    private static final int LARGE_BODY = 32 << 10;
+
+    /** A write that takes longer is stuck, and must not hold up the lane. */
+    private static final Duration LONGEST_UPLOAD = Duration.ofSeconds(5);
+
     final LocalTick since;
     final long number;
     private final Lane lane;
     private final Consumer<Job> work;
     private int paid = 1;
     private boolean underWay;
+    private int bytes;
+    private Scheduler.Timer uploaded = Scheduler.Timer.NONE;
 
     Job(Lane lane, LocalTick since, long number, Consumer<Job> work) {
         this.lane = lane;
@@ -22,14 +33,7 @@ public final class Job {
 
     /** For the job's calls. */
     public Context context() {
-        return lane.context().taking(send -> {
-            if (paid > 0) {
-                paid--;
-                send.run();
-            } else {
-                lane.await(send);
-            }
-        });
+        return lane.context().taking(new Permits());
     }
 
     /** Requests are waiting for it, so it goes first. */
@@ -41,11 +45,41 @@ public final class Job {
     public void end() {
         lane.end(this, underWay);
         underWay = false;
+        unload();
+    }
+
+    private void unload() {
+        uploaded.cancel();
+        lane.addBytes(-bytes);
+        bytes = 0;
     }
 
     void begin(int morePaid) {
         paid += morePaid;
         underWay = true;
         work.accept(this);
+    }
+
+    private final class Permits implements RequestPermits {
+        @Override
+        public void await(Runnable send) {
+            if (paid > 0) {
+                paid--;
+                send.run();
+            } else {
+                lane.await(send);
+            }
+        }
+
+        /** It counts against the lane until the job ends. */
+        @Override
+        public void uploading(int size) {
+            unload();
+            if (size >= LARGE_BODY) {
+                bytes = size;
+                lane.addBytes(size);
+                uploaded = lane.context().after(LONGEST_UPLOAD, Job.this::unload);
+            }
+        }
     }
 }

@@ -21,6 +21,9 @@ final class Lane implements RequestPermits {
     /** At this many, no job begins: a bucket that stops answering must not use up the node's sockets. */
     private static final int MOST_UNDER_WAY = 512;
 
+    /** Nor at this many bytes of bodies. A beat waits behind their encoding, and shares the uplink with them. */
+    private static final int MOST_BYTES_UNDER_WAY = 16 << 20;
+
     /** An idle lane saves up this long of its rate, and a read and a write more. */
     private static final double BURST_SECONDS = 0.05;
 
@@ -39,6 +42,7 @@ final class Lane implements RequestPermits {
             new TreeSet<>(Comparator.<Job, LocalTick>comparing(job -> job.since).thenComparingLong(job -> job.number));
     private long jobs;
     private int underWay;
+    private long bytesUnderWay;
     private double tokens;
     private LocalTick filledAt = LocalTick.LONG_AGO;
     private Scheduler.Timer alarm = Scheduler.Timer.NONE;
@@ -86,6 +90,13 @@ final class Lane implements RequestPermits {
         new Job(this, context.now(), ++jobs, work).begin(Math.max(0, requests - 1));
     }
 
+    void addBytes(int bytes) {
+        bytesUnderWay += bytes;
+        if (bytes < 0) {
+            wake();
+        }
+    }
+
     void hurry(Job job) {
         if (waiting.remove(job)) {
             hurried.add(job);
@@ -123,7 +134,7 @@ final class Lane implements RequestPermits {
         woken = false;
         awaitingToken = false;
         alarm.cancel();
-        while (!begun.isEmpty() || (queued() > 0 && underWay < MOST_UNDER_WAY && mayBegin.getAsBoolean())) {
+        while (!begun.isEmpty() || (queued() > 0 && hasRoom() && mayBegin.getAsBoolean())) {
             if (!takeToken()) {
                 awaitingToken = true;
                 Duration untilNext = Spans.ofSeconds((1 - tokens) / rate.getAsDouble());
@@ -136,6 +147,10 @@ final class Lane implements RequestPermits {
                 (hurried.isEmpty() ? waiting : hurried).removeFirst().begin(0);
             }
         }
+    }
+
+    private boolean hasRoom() {
+        return underWay < MOST_UNDER_WAY && bytesUnderWay < MOST_BYTES_UNDER_WAY;
     }
 
     private boolean takeToken() {

@@ -54,6 +54,7 @@ public final class ConditionalWrite implements Scheduler.Timer {
     }
 
     public static ConditionalWrite start(Context context, Write write, Consumer<Outcome> settled) {
+        context.permits().uploading(write.body().length);
         return new ConditionalWrite(context, write, null, settled).send();
     }
 

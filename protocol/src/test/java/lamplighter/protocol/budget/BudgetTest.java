@@ -8,6 +8,8 @@ import java.util.List;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
@@ -41,6 +43,28 @@ class BudgetTest {
         }
 
         assertThat(world.takeCalls()).hasSize(20);
+    }
+
+    @Test
+    void largeWritesTakeTurnsAndOneThatIsStuckHoldsUpNoOther() {
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
+        var begun = new ArrayList<Job>();
+        byte[] body = new byte[10 << 20];
+        for (int slot = 0; slot < 40; slot++) {
+            var write = new Write("apps/" + slot, null, body);
+            var _ = budget.enqueue(Priority.COMMIT, context.now(), job -> {
+                begun.add(job);
+                ConditionalWrite.start(job.context(), write, _ -> {});
+            });
+        }
+
+        world.runFor(ofSeconds(1));
+        assertThat(begun).hasSize(2);
+        begun.getFirst().end();
+        world.runFor(ofSeconds(1));
+        assertThat(begun).hasSize(3);
+        world.runFor(ofSeconds(5));
+        assertThat(begun).hasSize(5);
     }
 
     @Test
