@@ -1,0 +1,13 @@
+# K33: two gaps in a ride-out (open)
+
+**Found by.** The simulator, and the audit.
+
+**A slot between owners.** Its release has been sent and no claim acknowledged as the outage begins. It is dark until the bucket is back. The old owner cannot know that no heir has claimed it,
+and the heir cannot know that it has. Only the edges connect the two, and an edge's word does not raise a generation. Not tried: a release that names its heir, so that the slot is never without an owner.
+The dark moment would then be that of one call and not three, but there would still be one.
+
+**A witness restarts.** A box rides only while all its witnesses vouch, so that one withdrawal proves that it has stopped. With three edges each is a witness of every box, and a new edge cannot start without the bucket.
+So one restart stops the fleet. Riding on a quorum alone is unsafe, as the planted bug `07-rides-on-a-quorum` shows. Not tried: riding on a quorum, with a quorum of withdrawals as the proof, which would make
+[K25](K25-box-lost-with-its-witnesses.md) take only two lost witnesses.
+
+**Test.** `aSlotThatIsBetweenOwnersIsServedThroughAnOutage` and `aRideOutOutlastsOneEdgeOfThree` in `KnownGapsTest`, expected to fail.

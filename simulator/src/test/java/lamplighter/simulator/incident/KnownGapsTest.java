@@ -1,0 +1,233 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Deadlines;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.ownership.Tenure;
+import lamplighter.simulator.check.IncarnationHistory;
+import lamplighter.simulator.check.Violation;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.fleet.Traffic;
+import lamplighter.simulator.store.RequestFault;
+import lamplighter.simulator.store.StoreQuirk;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Bugs that are open. Each test may fail only with a {@link Gap}, so a broken set-up or safety rule still fails the build. */
+class KnownGapsTest extends Incident {
+    private static final Settings RIDING = WITNESSED.withRideOut(true);
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+
+        Gap(String promise) {
+            super(promise);
+        }
+    }
+
+    private static void demand(boolean kept, String promise) {
+        if (!kept) {
+            throw new Gap(promise);
+        }
+    }
+
+    private void runWatchedBy(String checker, double length) {
+        try {
+            runFor(length);
+        } catch (Violation violation) {
+            demand(!violation.complaint().startsWith(checker), violation.complaint());
+            throw violation;
+        }
+    }
+
+    private void settle(int boxes, int edges, int slots, Settings settings) {
+        build(boxes, edges, slots, settings, Set.of());
+        fleet.open();
+        runFor(40);
+    }
+
+    /** The worst that the deadlines are promised to hold in. */
+    private void brownOut() {
+        fleet.store().slow(seconds(0.5), FOR_GOOD);
+        fleet.store().throttle(history.roster().settings().budget() / 3, FOR_GOOD);
+        fleet.store().suffer(RequestFault.ERROR_BEFORE, 0.095, FOR_GOOD);
+    }
+
+    private List<BoxMachine> pool(int number) {
+        String name = fleet.spec().pools().get(number).name();
+        return fleet.boxes().stream().filter(box -> box.pool().equals(name)).toList();
+    }
+
+    private boolean within(double limit, BooleanSupplier condition) {
+        return fleet.runUntil(condition, seconds(limit));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K19-rejoined-heir-is-late.md", withExceptions = Gap.class)
+    void orphansAreReboundThoughTwoSitesAreCutOffInTurnInABrownOut() {
+        settle(600, 0, 16_384, Settings.DEFAULT);
+        pool(0).forEach(box -> box.uplink().cut(seconds(30)));
+        runFor(4);
+        brownOut();
+        runFor(26);
+        pool(1).forEach(box -> box.uplink().cut(FOR_GOOD));
+
+        runWatchedBy("ReboundIn60", 70);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K20-third-of-3000-boxes.md", withExceptions = Gap.class)
+    void theWorstCaseOfThreeThousandBoxesFitsTheDeadlines() {
+        var deadlines = new Deadlines(new Timings(Settings.DEFAULT, 3000), CatalogHead.DEFAULT_SLOTS);
+
+        demand(deadlines.rebound(Deadlines.Case.BROWN_OUT).compareTo(Deadlines.REBOUND) <= 0, "the sum is within 60 s");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K21-many-slots-in-a-brown-out.md", withExceptions = Gap.class)
+    void sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls() {
+        build(600, 0, 16_384, Settings.DEFAULT, EnumSet.of(StoreQuirk.OPAQUE_TAGS));
+        fleet.makeCluster();
+        fleet.startBoxes();
+        runFor(20);
+        fleet.importHostnames();
+        brownOut();
+
+        runWatchedBy("ReboundIn60", 70);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K22-clock-steps-back-before-the-last-beat.md", withExceptions = Gap.class)
+    void aDeathIsKnownSoonAfterAnOutageThoughTheStoresClockSteppedBack() {
+        open(6, 0);
+        BoxMachine box = bystanders().getFirst();
+        IncarnationHistory life = lifeOf(box);
+        runUntilItHasBeaten(box);
+        long last = life.lastBeatAt();
+        fleet.store().table().stepClock(seconds(-120));
+        runUntil(() -> life.lastBeatAt() > last);
+        box.powerOff();
+        fleet.store().goAway(seconds(50), true);
+
+        runWatchedBy("DeathKnownIn45", 80);
+    }
+
+    /** It misses by little, and not in every draw, so there are several. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K23-mass-death-in-an-outage.md", withExceptions = Gap.class)
+    void aFewSurvivorsSealSixHundredBoxesSoonAfterAnOutageEndsInABrownOut() {
+        for (int left = 5; left <= 12; left++) {
+            settle(600, 0, 600, Settings.DEFAULT);
+            List<BoxMachine> survivors = bystanders().subList(0, left);
+            fleet.store().goAway(seconds(50), true);
+            fleet.boxes().stream().filter(box -> !survivors.contains(box)).forEach(Machine::powerOff);
+            brownOut();
+
+            runWatchedBy("DeathKnownIn45", 66);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K24-deleted-beat-after-an-outage.md", withExceptions = Gap.class)
+    void aDeadMemberWhoseBeatWasDeletedLeavesSoonAfterAnOutage() {
+        open(12, 0);
+        BoxMachine box = bystanders().getFirst();
+        fleet.store().goAway(seconds(50), true);
+        box.powerOff();
+        wardens().forEach(Machine::powerOff);
+        fleet.store().slow(seconds(0.5), FOR_GOOD);
+        fleet.store().table().lose(Beat.key(box.name()));
+        runFor(56);
+        box.start();
+
+        runWatchedBy("DeathKnownIn45", 30);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K25-box-lost-with-its-witnesses.md", withExceptions = Gap.class)
+    void aRidingBoxThatDiesWithItsWitnessesIsReplacedWithoutAnOperator() {
+        open(6, 3, 1, RIDING);
+        runFor(10);
+        BoxMachine dead = owner();
+        dead.powerOff();
+        fleet.edges().forEach(Machine::powerOff);
+        runFor(5);
+        fleet.edges().forEach(Machine::start);
+        runFor(55);
+
+        assertThat(owner()).isNotEqualTo(dead);
+        demand(get() instanceof Answer.Served, "it is served within 60 s");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K28-slots-move-as-unreachable.md", withExceptions = Gap.class)
+    void boxesThatAnswerLateAfterAnOutageKeepTheirSlots() {
+        open(30, 3, 120, Settings.DEFAULT.withRebalance(false));
+        runFor(30);
+        new Traffic(fleet, 120, 100, 0, 0, (_, _) -> {});
+        long released = count(Event.RELEASED);
+        fleet.store().goAway(seconds(22), true);
+        runFor(22);
+        for (int i = 0; i < 30; i++) {
+            fleet.boxes().get(i).slowLinks(seconds(4.0 * i / 30), seconds(0), seconds(15));
+        }
+
+        demand(!within(60, () -> count(Event.RELEASED) > released), "an outage moves nothing");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K33-gaps-in-a-ride-out.md", withExceptions = Gap.class)
+    void aSlotThatIsBetweenOwnersIsServedThroughAnOutage() {
+        open(6, 3, 1, RIDING);
+        runFor(10);
+        fleet.operator().drain(owner().name());
+        runUntil(() -> owner() == null);
+        fleet.store().goAway(FOR_GOOD, true);
+        runFor(30);
+
+        demand(get() instanceof Answer.Served, "reads are served through an outage");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K33-gaps-in-a-ride-out.md", withExceptions = Gap.class)
+    void aRideOutOutlastsOneEdgeOfThree() {
+        open(6, 3, 1, RIDING);
+        runFor(10);
+        fleet.store().goAway(FOR_GOOD, true);
+        runFor(30);
+        assertThat(serves(owner())).isTrue();
+        fleet.edges().getLast().kill();
+        fleet.edges().getLast().start();
+        runFor(30);
+
+        demand(serves(owner()), "reads are served through an outage");
+    }
+
+    /** A tenth of 3,000 boxes, of their slots, and of their budget. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K34-commits-at-3000-boxes.md", withExceptions = Gap.class)
+    void aStormOfCommitsStretchesNoLeaseInALargeFleet() {
+        settle(300, 1, 819, Settings.DEFAULT.withBudget(300));
+        fleet.store().throttle(300, FOR_GOOD);
+        runFor(30);
+        long usual = history.roster().timings().lease().toMillis();
+        BooleanSupplier stretched = () ->
+                fleet.boxes().stream().anyMatch(box -> lifeOf(box).lastBeat().leaseMillis() > usual);
+        assertThat(stretched.getAsBoolean()).isFalse();
+        new Traffic(fleet, 819, 600, 0, 1, (_, _) -> {});
+        runFor(30);
+
+        demand(!stretched.getAsBoolean() && count(Tenure.Commit.UNKNOWN) == 0, "no longer lease, and no time-out");
+    }
+}
