@@ -164,6 +164,13 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void setRidesOut(boolean ridesOut) {
+        if (guard != null) {
+            guard.setRidesOut(ridesOut);
+        }
+    }
+
+    @Override
     public void freeze() {
         setLapsed(true);
     }

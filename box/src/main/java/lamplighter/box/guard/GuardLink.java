@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import lamplighter.box.process.Ending;
+import lamplighter.box.process.FreezeTiming;
 import lamplighter.box.process.Orphans;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
@@ -55,6 +56,7 @@ public final class GuardLink {
     private final Runner.Listener reports = new Reports();
     private int lastRun = ThreadLocalRandom.current().nextInt(Run.ID_LIMIT);
     private boolean pinging;
+    private volatile boolean driverRidesOut;
     private volatile boolean heard;
     private volatile LocalTick leaseEnd = LocalTick.LONG_AGO;
     private volatile ToAgent.Outlook outlook;
@@ -121,11 +123,19 @@ public final class GuardLink {
 
     /** How much of the lease it wants for that. Starts wait until it has enough. */
     public Duration wantedFreezeTime() {
-        return Duration.ofMillis(outlook.wantedMillis());
+        ToAgent.Outlook now = outlook;
+        // Just after ride-out has been turned on, more apps may run than fit. It then waits until enough of them sleep.
+        boolean fits = now.freezeMillis()
+                <= FreezeTiming.toFreeze(FreezeTiming.MOST_RUNS_RIDING).toMillis();
+        return driverRidesOut && fits ? FreezeTiming.WANTED_RIDING : Duration.ofMillis(now.wantedMillis());
     }
 
     public int mostRuns() {
-        return outlook.mostRuns();
+        return driverRidesOut ? FreezeTiming.MOST_RUNS_RIDING : outlook.mostRuns();
+    }
+
+    public void setRidesOut(boolean ridesOut) {
+        driverRidesOut = ridesOut && runner != null && runner.kind() == RunnerSettings.Kind.DRIVER;
     }
 
     /** Why it may be unable to stop apps, or null. */

@@ -133,7 +133,7 @@ final class DeadMansSwitch {
     static DeadMansSwitch ofDriver(RunnerSettings settings) {
         String guard = Long.toString(ProcessHandle.current().pid());
         var lastResort = new DeadMansSwitch(
-                KILL_LISTED, settings, settings.program(), guard, Integer.toString(DriverCalls.FREEZES_AT_ONCE));
+                KILL_LISTED, settings, settings.program(), guard, Integer.toString(FreezeTiming.ROUND));
         Map<String, String> environment = lastResort.command.environment();
         String ownPath = environment.get("PATH");
         environment.putAll(settings.environment());

@@ -13,9 +13,6 @@ import lamplighter.protocol.time.Scheduler;
  * limits, and none would freeze its app.
  */
 final class DriverCalls {
-    /** Freezes and thaws together. */
-    static final int FREEZES_AT_ONCE = 16;
-
     /** Of stops, and of kills. They mostly wait. */
     private static final int ENDINGS_AT_ONCE = 64;
 
@@ -82,7 +79,7 @@ final class DriverCalls {
 
     private boolean hasRoomFor(Verb verb) {
         return (verb == Verb.FREEZE || verb == Verb.THAW)
-                ? inFlight(Verb.FREEZE) + inFlight(Verb.THAW) < FREEZES_AT_ONCE
+                ? inFlight(Verb.FREEZE) + inFlight(Verb.THAW) < FreezeTiming.ROUND
                 : inFlight(verb) < ENDINGS_AT_ONCE;
     }
 

@@ -50,12 +50,7 @@ final class DriverRun {
 
     /** What the runs of a box share. */
     record Shared(
-            RunnerSettings settings,
-            Driver driver,
-            DriverListings listings,
-            DriverCalls calls,
-            FreezeTiming timing,
-            Scheduler scheduler) {}
+            RunnerSettings settings, Driver driver, DriverListings listings, DriverCalls calls, Scheduler scheduler) {}
 
     private final String app;
     private final Map<String, String> environment;
@@ -71,11 +66,6 @@ final class DriverRun {
     private boolean freezeFailed;
     private boolean confirming;
     private boolean confirmed;
-    private @Nullable Consumer<Boolean> rehearsal;
-
-    /** While the lease runs, a freeze or a thaw that is slow is no reason to kill the app. */
-    private boolean inRehearsal;
-
     private LocalTick mayAppearUntil = LocalTick.LONG_AGO;
     private Duration retry = FIRST_RETRY;
     private Ending ending = Ending.other("stopped");
@@ -126,13 +116,8 @@ final class DriverRun {
     }
 
     void stop() {
-        stop(ending);
-    }
-
-    void stop(Ending cause) {
         if (wish == Wish.RUN) {
             wish = Wish.STOP;
-            ending = cause;
             box.calls().proceed();
         }
     }
@@ -141,7 +126,7 @@ final class DriverRun {
         kill(Ending.other(cause));
     }
 
-    void kill(Ending cause) {
+    private void kill(Ending cause) {
         if (wish != Wish.KILL) {
             wish = Wish.KILL;
             ending = cause;
@@ -156,18 +141,6 @@ final class DriverRun {
         }
     }
 
-    /** Freezes a steady run until {@link #endRehearsal}. The callback learns whether that worked. */
-    void rehearse(Consumer<Boolean> froze) {
-        rehearsal = froze;
-        inRehearsal = true;
-        box.calls().proceed();
-    }
-
-    void endRehearsal() {
-        rehearsal = null;
-        box.calls().proceed();
-    }
-
     @Nullable
     Verb inFlight() {
         return inFlight;
@@ -178,7 +151,7 @@ final class DriverRun {
         if (inFlight != null || confirmed) {
             return null;
         }
-        if (box.calls().isFrozen() || rehearsal != null || wish == Wish.KILL) {
+        if (box.calls().isFrozen() || wish == Wish.KILL) {
             return !frozen ? Verb.FREEZE : wish == Wish.KILL && !confirming ? Verb.KILL : null;
         }
         return confirming ? null : frozen ? Verb.THAW : wish == Wish.STOP ? Verb.STOP : null;
@@ -186,16 +159,12 @@ final class DriverRun {
 
     void call(Verb verb) {
         inFlight = verb;
-        Duration quickly = inRehearsal && !box.calls().isFrozen()
-                ? KILL_TIMEOUT
-                : box.timing().callTimeout();
         switch (verb) {
             case START -> throw new IllegalArgumentException("a start is never due");
-            case FREEZE -> box.driver().tell("freeze", environment, quickly, then(this::froze));
+            case FREEZE -> box.driver().tell("freeze", environment, FreezeTiming.CALL_LIMIT, then(this::froze));
             case THAW -> {
                 frozen = false;
-                inRehearsal = false;
-                box.driver().tell("thaw", environment, quickly, then(this::killIfFailed));
+                box.driver().tell("thaw", environment, FreezeTiming.CALL_LIMIT, then(this::killIfFailed));
             }
             case KILL -> box.driver().tell("kill", environment, KILL_TIMEOUT, then(_ -> confirm()));
             case STOP ->
@@ -224,11 +193,6 @@ final class DriverRun {
         freezeFailed = outcome instanceof Failed;
         if (!confirming) { // An app that has stopped cannot be frozen.
             killIfFailed(outcome);
-        }
-        Consumer<Boolean> waiting = rehearsal;
-        if (waiting != null) {
-            rehearsal = _ -> {};
-            waiting.accept(!freezeFailed);
         }
     }
 

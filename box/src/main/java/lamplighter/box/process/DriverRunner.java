@@ -26,7 +26,6 @@ final class DriverRunner implements Runner {
     private final RunnerSettings settings;
     private final DriverRun.Shared shared;
     private final DriverCalls calls;
-    private final FreezeTiming timing;
     private final DriverListings listings;
     private final Scheduler scheduler;
     private final Listener listener;
@@ -42,8 +41,7 @@ final class DriverRunner implements Runner {
         var driver = new Driver(settings.program(), settings.appNice(), scheduler);
         listings = new DriverListings(driver, settings, scheduler);
         calls = new DriverCalls(scheduler);
-        timing = new FreezeTiming(scheduler);
-        shared = new DriverRun.Shared(settings, driver, listings, calls, timing, scheduler);
+        shared = new DriverRun.Shared(settings, driver, listings, calls, scheduler);
         lastResort = DeadMansSwitch.ofDriver(settings);
     }
 
@@ -63,7 +61,7 @@ final class DriverRunner implements Runner {
         }
     }
 
-    /** Finds out that the driver is broken or slow while the lease still runs, and not when it must freeze. */
+    /** Finds out that the driver is broken while the lease still runs, and not when it must freeze. */
     private void patrol() {
         patrolling = !states.isEmpty() || listings.trouble() != null;
         if (patrolling) {
@@ -73,17 +71,6 @@ final class DriverRunner implements Runner {
                         states.values().stream().filter(DriverRun::isSteady).toList();
                 listings.share(outcome -> steady.forEach(state -> killIfUnlisted(state, outcome)));
             }
-            timing.rehearseIfDue(states.values());
-            states.values().stream().skip(timing.mostToKeep()).forEach(this::giveUp);
-        }
-    }
-
-    private void giveUp(DriverRun surplus) {
-        var ending = Ending.interrupted("stopped, as the driver could not freeze so many apps in time");
-        if (calls.isFrozen()) {
-            surplus.kill(ending); // With so many, the box may never thaw.
-        } else {
-            surplus.stop(ending);
         }
     }
 
@@ -218,12 +205,12 @@ final class DriverRunner implements Runner {
 
     @Override
     public Duration freezeTime(int runs) {
-        return timing.toFreeze(runs);
+        return FreezeTiming.toFreeze(runs);
     }
 
     @Override
     public int mostRuns() {
-        return timing.mostToStart();
+        return FreezeTiming.MOST_RUNS;
     }
 
     @Override

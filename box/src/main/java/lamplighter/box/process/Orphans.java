@@ -22,6 +22,9 @@ public final class Orphans {
 
     private static volatile boolean areApps;
 
+    /** In the agent: those that it had while its guard lived, such as a program that its start script left running. */
+    private static volatile List<Integer> others = List.of();
+
     private Orphans() {}
 
     /** Call it before the first app starts, in a process whose only children are a runner's. */
@@ -34,6 +37,7 @@ public final class Orphans {
 
     /** Until the guard is lost, they are what the agent's other programs leave behind, and are only cleared away. */
     public static void adoptAsAgent(Scheduler scheduler) {
+        others = ProcessStat.children(MAIN_THREAD);
         if (Linux.becomeSubreaper()) {
             keepReaping(scheduler);
         }
@@ -44,7 +48,9 @@ public final class Orphans {
     }
 
     static List<Integer> ofApps() {
-        return areApps ? ProcessStat.children(MAIN_THREAD) : List.of();
+        return ProcessStat.children(MAIN_THREAD).stream()
+                .filter(pid -> areApps && !others.contains(pid))
+                .toList();
     }
 
     static void reap() {
@@ -53,6 +59,13 @@ public final class Orphans {
 
     private static void keepReaping(Scheduler scheduler) {
         reap();
-        scheduler.after(REAP_GAP, () -> keepReaping(scheduler));
+        List<Integer> present = ProcessStat.children(MAIN_THREAD);
+        scheduler.after(REAP_GAP, () -> {
+            // Only now is it certain that the guard was alive when those were seen.
+            if (!areApps) {
+                others = present;
+                keepReaping(scheduler);
+            }
+        });
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import lamplighter.box.process.FreezeTiming;
 import lamplighter.box.process.RunnerSettings.Kind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -190,35 +191,29 @@ class GuardedDriverTest {
     }
 
     @Test
-    void manyAppsAreFrozenSixteenAtATimeAndSoonEnough() throws Exception {
-        Files.createDirectory(folder.resolve("busy"));
-        before("freeze", "touch busy/$$; ls busy | wc -l >>widths; sleep 0.6; rm busy/$$");
-        wake(48);
-        eventually("the time covers three rounds twice", () -> fixture.outlook.freezeMillis() >= 3 * 2 * 600 - 250);
-        assertThat(fixture.outlook.wantedMillis()).isGreaterThan(fixture.outlook.freezeMillis());
+    void manyAppsAreFrozenARoundAtATimeAndNoneBeforeItIsDue() throws Exception {
+        before("freeze", """
+                echo $$ >>freezes; width=0
+                while read -r pid; do [ -e "/proc/$pid" ] && width=$((width + 1)); done <freezes
+                echo $width >>widths; sleep 0.3""");
+        int apps = 2 * FreezeTiming.ROUND + 1;
+        wake(apps);
+        eventually("the time covers three rounds, and one of thaws", () -> fixture.outlook.freezeMillis() == 3750);
+        assertThat(fixture.outlook.wantedMillis()).isGreaterThan(3750);
+        assertThat(frozen()).isZero();
 
-        fixture.tell(guard -> guard.setLapsed(true));
-        eventually(
-                "all are frozen",
-                () -> calls().stream()
-                                .filter(call -> call.startsWith("freeze"))
-                                .distinct()
-                                .count()
-                        == 48);
+        fixture.lease(ofMillis(3700));
+        eventually("all are frozen", () -> frozen() == apps);
 
-        assertThat(Files.readAllLines(folder.resolve("widths"))).allMatch(width -> Integer.parseInt(width) <= 16);
+        assertThat(Files.readAllLines(folder.resolve("widths")))
+                .allMatch(width -> Integer.parseInt(width) <= FreezeTiming.ROUND);
     }
 
-    @Test
-    void boxKeepsNoMoreAppsThanItsDriverCanFreezeInTheLongestLease() throws Exception {
-        Path slow = before("freeze", "sleep 3.3");
-        wake(20);
-
-        eventually("the last four are given up", () -> fixture.gone.size() == 4);
-        Files.delete(slow);
-
-        assertThat(fixture.outlook.mostRuns()).isEqualTo(16);
-        assertThat(fixture.gone).containsOnlyKeys(17, 18, 19, 20);
+    private long frozen() throws IOException {
+        return calls().stream()
+                .filter(call -> call.startsWith("freeze"))
+                .distinct()
+                .count();
     }
 
     private void wake(int apps) throws Exception {

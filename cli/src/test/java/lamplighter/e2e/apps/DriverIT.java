@@ -263,6 +263,18 @@ class DriverIT {
         Files.delete(broken);
     }
 
+    @Test
+    void aBoxThatRidesOutOutagesStatesBeforehandTheShortLeaseThatItsAppsMayNeed() throws IOException {
+        cluster.ok("cluster", "set", "witness=on", "ride-out=on");
+        startBox("");
+
+        try (var objects = cluster.storedObjects()) {
+            await().atMost(PATIENCE)
+                    .ignoreExceptions()
+                    .until(() -> objects.text("beats/a").contains("\"leaseMillis\":10000"));
+        }
+    }
+
     private static void run(String... command) throws Exception {
         assertThat(new ProcessBuilder(command).inheritIO().start().waitFor()).isZero();
     }

@@ -142,6 +142,18 @@ class LeftoversIT {
     }
 
     @Test
+    void aProgramThatTheBoxsStartScriptLeftRunningOutlivesTheGuard() throws Exception {
+        Path enter = script("enter", "tail -f \"$0\" >/dev/null & echo $! >sidecar; exec \"$@\"");
+        Daemon box = cluster.boxUnder(List.of(enter.toString()), "a", probe.boxFlags());
+        edge.served("shop.test");
+
+        DriverIT.guardOf(box).destroyForcibly();
+
+        assertThat(box.process().waitFor()).isOne();
+        assertThat(Probe.isAlive(pidIn("sidecar"))).isTrue();
+    }
+
+    @Test
     void aBoxOfTheSameNameAndEndpointInAnotherNetworkNamespaceLeavesTheAppsAlone() throws Exception {
         assumeTrue(new ProcessBuilder("unshare", "-nm", "true").start().waitFor() == 0, "no namespace can be made");
         Daemon box = cluster.box("a", probe.boxFlags());

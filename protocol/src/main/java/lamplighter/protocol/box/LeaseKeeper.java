@@ -5,6 +5,7 @@ import java.util.List;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.membership.BeatWriter;
@@ -61,6 +62,8 @@ final class LeaseKeeper {
 
     /** Only for a member. */
     void update() {
+        Settings settings = follower.roster().settings();
+        apps.setRidesOut(settings.witness() && settings.rideOut());
         shortLease.setFreezeTime(apps.freezeTime());
         if (lease.runsOnBeats()) {
             vouching.leaseRuns();

@@ -22,6 +22,9 @@ public interface Apps {
         return Duration.ZERO;
     }
 
+    /** Whether the box is to ride out outages. Its lease cannot grow in one, so {@link #freezeTime} must look ahead. */
+    default void setRidesOut(boolean ridesOut) {}
+
     /** The lease has lapsed. */
     void freeze();
 
