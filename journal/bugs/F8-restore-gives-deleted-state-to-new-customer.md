@@ -25,10 +25,14 @@ that had been deleted once before still leaked; and a slot that `recover` had re
 deletions now store the fact. Also, removing a name raises the floor of the wildcard over it, which looked like the second row. That raise shares its version with the tombstone, and is exempt.
 A backup in which 0.4.0 made the deletion still has no evidence for the third row.
 
+**The second fix was broken too**, by an independent test of it. A new customer who added the old hostname and `www.` beside it overwrote the only deleted row, and `www.` had a floor of 0,
+which vouched for the old state. And a move that a deletion cancelled left a deleted row with another slot's floor, which cast doubt on the name's next app. Now every row of an app
+starts at or above the floors of its name's deleted rows, and of its own lowest. A copy that spans both a deletion and a whole collection still has no evidence.
+
 **Options.** Purging the state in `recover` is simpler, and destroys a living customer's data in the fourth row. A birth number in both row and binding would be
 exact, but a row's stored form is positional, so that needs a new format, and would not help a backup that exists already.
 
-**Tests.** `MixedBackupTest`: four fail on 0.4.0, and three more on the first fix. One checks that a sound copy keeps every app. All four cases and their controls pass.
+**Tests.** `MixedBackupTest`: four fail on 0.4.0, three more on the first fix, and three on the second. One checks that a sound copy keeps every app. All four cases and their controls pass.
 
 **Cost.** An app whose only hostname was removed and added back during the copy looks the same as the second row. It is dark until the operator adds it with `--app`.
 An import with an `app` column names the app, so the report must be read before it.

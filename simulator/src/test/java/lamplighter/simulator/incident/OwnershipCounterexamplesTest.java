@@ -215,6 +215,16 @@ class OwnershipCounterexamplesTest extends Incident {
 
     @Test
     void anOwnerThatWakesUnawaresSavesNothingThatAPurgeWillTake() {
+        assertThat(postsToADeletedAppsSleepingOwner(SHOP)).contains(new Answer.Failed("the app could not commit"));
+    }
+
+    @Test
+    void norIsItSentTheRequestsOfTheNamesNextApp() {
+        assertThat(postsToADeletedAppsSleepingOwner("new.example")).noneMatch(Answer.Failed.class::isInstance);
+    }
+
+    /** Only an edge that has missed the deletion still routes {@link #SHOP}. */
+    private List<Answer> postsToADeletedAppsSleepingOwner(String hostname) {
         open(3, 1);
         post();
         BoxMachine box = owner();
@@ -229,20 +239,23 @@ class OwnershipCounterexamplesTest extends Incident {
         box.uplink().delayRequests("get apps/", seconds(0.8), seconds(15.5));
         box.suspend(seconds(15));
         runUntil(() -> !isMember(life));
+        if (hostname.equals(SHOP)) {
+            edge().uplink().delayRequests("get catalog/", FOR_GOOD, seconds(10));
+        }
         complete(fleet.operator().deleteApp(SHOP));
         complete(fleet.operator().add(List.of(new Assignment("new.example", SHOP)), false));
         runUntil(() -> !box.isPaused());
         var answers = new ArrayList<Answer>();
 
         for (int request = 0; request < 20; request++) {
-            edge().request("new.example", true, answers::add);
+            edge().request(hostname, true, answers::add);
             runFor(0.1);
         }
 
         assertThat(answers)
-                .contains(new Answer.Failed("the app could not commit"))
                 .noneMatch(answer ->
                         answer instanceof Answer.Served served && served.route().generation() == 1);
         runUntil(() -> history.binding(slot).order() == null);
+        return answers;
     }
 }

@@ -67,6 +67,8 @@ final class CatalogDraft {
         int live;
         int removed;
         int rows;
+        long lowestUndeleted = Long.MAX_VALUE;
+        long highestDeleted;
 
         App(Row first) {
             leading = first;
@@ -76,6 +78,11 @@ final class CatalogDraft {
             split |= storedLive && row.isLive() && row.slot() != leading.slot();
             stored |= row.status() != Row.Status.DELETED;
             storedLive |= row.isLive();
+            if (row.status() == Row.Status.DELETED) {
+                highestDeleted = Math.max(highestDeleted, row.floor());
+            } else if (row.floor() != Row.NEVER_LIVE) {
+                lowestUndeleted = Math.min(lowestUndeleted, row.floor());
+            }
             leading = CLAIM_TO_SLOT.compare(row, leading) > 0 ? row : leading;
         }
     }
@@ -282,7 +289,13 @@ final class CatalogDraft {
         GenerationFloor reached = GenerationFloor.in(rowsOf(GenerationFloor.REACHED));
         long forgotten = reached == null || slot < reached.slots() ? 0 : reached.generation();
         endMove(hostname);
-        put(new Row(hostname, appName, slot, Math.max(floor, forgotten), Row.Status.LIVE, version));
+        put(new Row(
+                hostname,
+                appName,
+                slot,
+                Math.max(Math.max(floor, forgotten), birthFloor(appName)),
+                Row.Status.LIVE,
+                version));
     }
 
     void raiseFloor(Row live, long floor) {
@@ -301,9 +314,10 @@ final class CatalogDraft {
         boolean fromAnother =
                 current != null && !current.isArriving() && !current.app().equals(app);
         // The row that it is taken from has a floor above all earlier ones, whose slots were fenced before it was live.
-        boolean fenced = (past == null || fromAnother) && !wasWithoutHostname(app);
+        boolean fenced =
+                (past == null || (fromAnother && past.status() != Row.Status.DELETED)) && !wasWithoutHostname(app);
         long highest = rowsOf(hostname).stream().mapToLong(Row::floor).max().orElse(Row.NEVER_LIVE);
-        long floor = fenced ? Row.NEVER_LIVE : highest + 1; // See FirstRead.
+        long floor = fenced ? Row.NEVER_LIVE : Math.max(highest + 1, birthFloor(app)); // See FirstRead.
         int slot = past == null || fromAnother ? slotOf(app) : past.slot();
         endMove(hostname);
         if (current != null && fromAnother) {
@@ -409,6 +423,17 @@ final class CatalogDraft {
             }
         }
         return slots;
+    }
+
+    /**
+     * No row of an app starts below the last generation that had the state of a deleted app of its name. So a recovery can
+     * tell from any one of them, whichever others are left, that an older binding's state is not this app's.
+     */
+    private long birthFloor(String appName) {
+        App app = app(appName);
+        return app == null
+                ? 0
+                : Math.max(app.highestDeleted, app.lowestUndeleted == Long.MAX_VALUE ? 0 : app.lowestUndeleted);
     }
 
     /** A new app takes the next slot in turn. */

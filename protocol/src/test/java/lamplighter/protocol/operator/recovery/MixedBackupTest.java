@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.TreeMap;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup of a running fleet has the bindings of one moment and the catalog of another. */
@@ -59,6 +62,40 @@ class MixedBackupTest {
         assertThat(cluster.rows()).hasSize(8).extracting(Row::app).doesNotContain(SHOP);
         cluster.add(hostname, SHOP);
         assertThat(cluster.state(hostname)).isEqualTo("the first customer's");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"shop.example, www.example", "www.example, shop.example"})
+    void norOneWhoAddedTwoHostnames(String first, String second) {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        cluster.add(first, SHOP);
+        cluster.add(second, SHOP);
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+
+        assertThat(cluster.rows()).extracting(Row::app).doesNotContain(SHOP);
+    }
+
+    @Test
+    void aCancelledMoveIntoAnAppCastsNoDoubtOnItsSuccessor() {
+        for (int i = 0; i < 4; i++) {
+            cluster.remove("other0.example");
+            cluster.add("other0.example", "other0.example");
+        }
+        cluster.remove(SHOP);
+        TestWorld.Machine interrupted = world.machine("interrupted");
+        long version = cluster.head().version();
+        var _ = new HostChanges(interrupted.context())
+                .add(List.of(new Assignment("other0.example", SHOP)), true, Progress.NONE);
+        world.runUntil(() -> cluster.head().version() > version);
+        interrupted.kill();
+        deleteShop();
+        cluster.add("another.example", SHOP);
+        cluster.commit("another.example", "the second customer's");
+
+        assertThat(cluster.recover().losses()).isEmpty();
     }
 
     @Test
