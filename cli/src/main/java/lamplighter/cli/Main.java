@@ -34,8 +34,7 @@ public final class Main {
         // Both flush, and both keep a failed write to themselves until they are asked.
         boolean cut = cli.getOut().checkError() || System.out.checkError();
         if (cut && code == CommandLine.ExitCode.OK) {
-            cli.getErr()
-                    .println("lamplighter: the output is incomplete, since it could not be written; is the disk full?");
+            cli.getErr().println("lamplighter: the output is incomplete: its disk is full, or its reader has gone");
             code = CommandLine.ExitCode.SOFTWARE;
         }
         cli.getErr().flush();

@@ -36,6 +36,7 @@ final class CatalogDraft {
 
     private final Catalog catalog;
     private final Set<String> names;
+    private final boolean searches;
     private final long version;
     private final Map<String, List<Row>> byHostname = new LinkedHashMap<>();
 
@@ -93,7 +94,7 @@ final class CatalogDraft {
         this.names = names;
         CatalogHead head = catalog.head();
         version = head.version() + 1;
-        boolean searches = searches(names);
+        searches = searches(names);
         pagesOf(names)
                 .forEach(page -> catalog.rowsIn(page)
                         .filter(row -> names.contains(row.hostname())
@@ -182,6 +183,9 @@ final class CatalogDraft {
 
     /** The tombstones of hostnames that are neither live nor moving, for each wildcard that an edit may add. */
     Map<String, List<Row>> removedByWildcard() {
+        if (!searches) {
+            return Map.of();
+        }
         var removed = new HashMap<String, List<Row>>();
         byHostname.forEach((hostname, rows) -> {
             if (!rows.isEmpty() && Row.current(rows) == null && isRemovedBeneath(rows.getFirst())) {
