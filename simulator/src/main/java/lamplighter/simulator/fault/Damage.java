@@ -14,9 +14,12 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Member;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.ModelApps;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoredObject;
+import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
 
 /** The store loses data, and some time later an operator runs {@code recover}. */
 public enum Damage implements Fault {
@@ -26,6 +29,8 @@ public enum Damage implements Fault {
     OLD_DISK_UNDER_NEW_BOXES,
     /** One slot forgets its last writes. An operator may then write on top of it, or its owner be told to stop. */
     BINDING_GOES_BACK,
+    /** The same for the very next commit, so that one write of an operator's makes up the number. */
+    COMMIT_FORGOTTEN,
     /** The catalog forgets a change, and edges may not write the roster. */
     CATALOG_GOES_BACK,
     EMPTY_DISK,
@@ -69,6 +74,7 @@ public enum Damage implements Fault {
                     schedule.later(schedule.faultLength(0.2, 20), () -> putBack(schedule, row, earlier));
                 }
             }
+            case COMMIT_FORGOTTEN -> table.watch(new NextCommit(schedule));
             case CATALOG_GOES_BACK -> {
                 Map<String, StoredObject> backup = table.backup();
                 String hostname = SimulatedFleet.hostname(
@@ -158,6 +164,37 @@ public enum Damage implements Fault {
             BoxMachine box = owner.agent().machine();
             box.uplink().delayRequests("put roster", schedule.random.seconds(0, 10), schedule.faultLength(1, 20));
             box.terminate(() -> schedule.later(schedule.random.seconds(0, 10), box::start));
+        }
+    }
+
+    private static final class NextCommit implements ObjectTable.Watcher {
+        private final FaultSchedule schedule;
+        private boolean seen;
+
+        NextCommit(FaultSchedule schedule) {
+            this.schedule = schedule;
+        }
+
+        @Override
+        public void written(Uplink writer, String key, @Nullable StoredObject before, @Nullable StoredObject after) {
+            if (seen || before == null || after == null || !key.startsWith(Binding.PREFIX)) {
+                return;
+            }
+            for (Row row : schedule.history.catalog().liveRows()) {
+                if (!seen && key.equals(Binding.key(row.slot())) && countIn(row, after) > countIn(row, before)) {
+                    seen = true;
+                    schedule.during(schedule.random.seconds(0.1, 1), () -> putBack(schedule, row, before));
+                }
+            }
+        }
+
+        @Override
+        public void damaged(String key, @Nullable StoredObject after) {}
+
+        private static long countIn(Row row, StoredObject stored) {
+            return Binding.decode(row.slot(), stored.body())
+                    .map(binding -> ModelApps.countIn(binding.states().get(row.app())))
+                    .orElse(0L);
         }
     }
 

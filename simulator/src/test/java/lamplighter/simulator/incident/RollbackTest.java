@@ -47,7 +47,7 @@ class RollbackTest extends Incident {
 
     @Test
     void anIdleOwnerFindsItOut() {
-        loseACommit();
+        loseACommitOfASleepingApp();
         runFor(15);
 
         itIsHaltedUntilRecovered();
@@ -77,11 +77,7 @@ class RollbackTest extends Incident {
     void aDrainDoesNotEndBetweenTheProofAndTheHalt(int secondsLater) {
         runFor(secondsLater);
         BoxMachine owner = owner();
-        String key = Binding.key(shop().slot());
-        StoredObject earlier = fleet.store().table().peek(key);
-        post();
-        runUntil(() -> owner.agent().apps().running().isEmpty()); // So that the release finds it, and no last commit.
-        fleet.store().table().putBack(key, earlier);
+        loseACommitOfASleepingApp();
         fleet.watch(new Observer() {
             @Override
             public void reported(Machine machine, Event event, String message) {
@@ -182,6 +178,15 @@ class RollbackTest extends Incident {
         String key = Binding.key(shop().slot());
         StoredObject earlier = fleet.store().table().peek(key);
         assertThat(post()).isInstanceOf(Answer.Served.class);
+        fleet.store().table().putBack(key, earlier);
+    }
+
+    /** So that no further commit finds it out. */
+    private void loseACommitOfASleepingApp() {
+        String key = Binding.key(shop().slot());
+        StoredObject earlier = fleet.store().table().peek(key);
+        post();
+        runUntil(() -> owner().agent().apps().running().isEmpty());
         fleet.store().table().putBack(key, earlier);
     }
 
