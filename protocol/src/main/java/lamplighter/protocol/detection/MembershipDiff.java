@@ -141,11 +141,7 @@ public final class MembershipDiff {
     private @Nullable String causeOfDeath(ObservedBeat observed, ObservedBeat.Read read, Beat beat, Member member) {
         if (beat.incarnation().equals(member.incarnation())) {
             observed.holds(member);
-            // The store may have forgotten a later beat, which can have stated any lease.
-            boolean mayServe = beat.isSealed()
-                    && beat.cause().startsWith("silent")
-                    && !context.elapsed(observed.signalSince, Timings.atMost(Timings.LONGEST_LEASE));
-            return beat.isSealed() && !mayServe ? beat.cause() : null;
+            return beat.isSealed() ? beat.cause() : null;
         } else if (beat.follows().contains(member.incarnation())) {
             boolean saysWhy =
                     beat.vacated() != null && beat.follows().getFirst().equals(member.incarnation());
