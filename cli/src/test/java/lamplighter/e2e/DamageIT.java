@@ -46,9 +46,7 @@ class DamageIT {
 
     @Test
     void aBoxThatWasStoppedThroughARestoreRemembersTheNewerBucket() throws IOException {
-        cluster.store().kill();
-        Path backup = copy(cluster.storeDisk(), dir.resolve("backup"));
-        cluster.startStore();
+        Path backup = backUp();
         long forgotten = generation(edge.served(SHOP));
         edge.increment(SHOP);
         edge.kill();
@@ -66,9 +64,7 @@ class DamageIT {
 
     @Test
     void theStoreComesBackWithAnOldDisk() throws IOException {
-        cluster.store().kill();
-        Path backup = copy(cluster.storeDisk(), dir.resolve("backup"));
-        cluster.startStore();
+        Path backup = backUp();
         long backedUp = generation(edge.served(SHOP));
         cluster.ok("hosts", "remove", SHOP);
         cluster.ok("hosts", "add", SHOP, "--app", SHOP);
@@ -171,6 +167,13 @@ class DamageIT {
         assertThat(generation(answer)).isGreaterThan(generation);
         assertThat(answer.path("count").asInt()).isEqualTo(count);
         cluster.awaitSettled(1);
+    }
+
+    private Path backUp() throws IOException {
+        cluster.store().kill();
+        Path backup = copy(cluster.storeDisk(), dir.resolve("backup"));
+        cluster.startStore();
+        return backup;
     }
 
     private void swapDisk(Path replacement) throws IOException {
