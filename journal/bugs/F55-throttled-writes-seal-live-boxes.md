@@ -21,5 +21,8 @@ It only ever delays a seal, so the models, in which no step is forced, are uncha
 
 **Test.** `nobodyIsSealed` and `aBoxThatDiedMeanwhileLeavesSoonAfterWritesReturn` in `OneSidedOutageTest`. The campaigns have the faults `WRITES_REFUSED` and `READS_REFUSED`.
 
-**Cost.** After an outage of writes the grace starts up to three calls later, which was not measured on real processes. A bucket that refuses a smaller share
-of writes, about a half to three quarters, was not tested.
+**Cost.** After an outage of writes the grace starts up to three calls later, which was not measured on real processes.
+
+**What is left.** Fleets of 6 and 60 were simulated for 60 s with 30, 50, 65, 80 and 97% of writes throttled or failing, under two seeds. The four runs in which 65% failed with
+no throttle each sealed one live box, and the other 36 none. The likely cause is a warden whose own writes were lucky, while leases were not stretched.
+Demanding that the verdicts in a row also span a second still sealed a box in 4 of 80 such runs, and was not kept.

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.BucketHealth.Access;
+import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Settings;
@@ -212,6 +214,18 @@ class KnownGapsTest extends Incident {
         runFor(30);
 
         demand(serves(owner()), "reads are served through an outage");
+    }
+
+    /** It takes a lucky warden and an unlucky box, so there are many spells. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F55-throttled-writes-seal-live-boxes.md", withExceptions = Gap.class)
+    void nobodyIsSealedWhileTwoWritesInThreeFail() {
+        open(30, 0);
+        for (int spell = 0; spell < 40; spell++) {
+            fleet.store().refuse(Access.WRITE, Failure.Kind.UNAVAILABLE, 0.65, seconds(60));
+
+            demand(!within(80, () -> count(Event.SEALED) > 0), "an outage moves nothing");
+        }
     }
 
     /** A tenth of 3,000 boxes, of their slots, and of their budget. */
