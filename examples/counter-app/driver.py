@@ -124,8 +124,8 @@ def start() -> None:
 
 
 def send(number: int, pids: set[int]) -> None:
-    """Signals children before their parents, whose death could thaw them."""
-    for pid in sorted(pids, reverse=True):
+    """Asks parents first, which could otherwise exit unasked. Kills them last, since their death thaws children."""
+    for pid in sorted(pids, reverse=number != SIGTERM):
         try:
             os.kill(pid, number)
         except ProcessLookupError:

@@ -8,6 +8,8 @@
 
 **Fix.** SIGTERM goes only to the first listing, which is made before any is sent. Cgroups already did that, and so does the example driver.
 
-**Test.** `GuardedCommandTest.whatAnAppStartsOnSigtermGetsNoSigterm`. The case loses 0 of 12.
+A test that failed once under load then showed a second way to lose a save. Children were signalled first, so a shell that waited for its child exited before its own SIGTERM came, and never ran its trap. Parents are asked first.
+
+**Tests.** `GuardedCommandTest.whatAnAppStartsOnSigtermGetsNoSigterm` and `parentGetsSigtermBeforeTheChildThatItWaitsFor`. The case loses 0 of 12.
 
 **Cost.** A process that is forked in the instant between the listing and the signal gets only the later SIGKILL.

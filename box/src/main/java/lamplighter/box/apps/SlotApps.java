@@ -30,9 +30,6 @@ final class SlotApps {
     /** A request that is held for longer goes back to its edge, which has a bound of its own. */
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
 
-    /** An app that has had no request for this long is forgotten once it sleeps, and its failures with it. */
-    private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(10);
-
     private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
     private static final Duration STOP_RETRY = Duration.ofSeconds(1);
 
@@ -102,7 +99,7 @@ final class SlotApps {
                 usage.app.stop();
             }
             boolean noteworthy = usage.app.isAwake() || usage.app.trouble() != null;
-            if (!usage.app.isAwake() && usage.isIdleFor(FORGOTTEN_AFTER, now) && !tenure.isSaving(name)) {
+            if (!usage.app.isAwake() && usage.isIdleFor(AppLoad.FORGOTTEN_AFTER, now) && !tenure.isSaving(name)) {
                 apps.remove(name);
             } else if (noteworthy) {
                 report.accept(usage.load(name, tenure.slot(), timeouts.drain(), now));

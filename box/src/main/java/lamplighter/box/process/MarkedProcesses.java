@@ -125,16 +125,16 @@ final class MarkedProcesses implements Enclosure {
                 break;
             }
             boolean mayHaveForked = false;
-            Map<Integer, Integer> runsToKill = new HashMap<>();
+            Map<Integer, Integer> runsToEnd = new HashMap<>();
             IntFunction<Signal> signals = pass == 0 ? signalForRun : run -> withoutTerm(signalForRun.apply(run));
             for (int pid : listed) {
                 try {
-                    mayHaveForked |= seen.add(pid) && inspect(pid, signals, alive, runsToKill);
+                    mayHaveForked |= seen.add(pid) && inspect(pid, signals, alive, runsToEnd);
                 } catch (IOException e) {
                     readable = false;
                 }
             }
-            killYoungestFirst(runsToKill, alive);
+            endInOrder(runsToEnd, signals, alive);
             if (!mayHaveForked) {
                 return new SweepResult(alive, readable);
             }
@@ -148,7 +148,7 @@ final class MarkedProcesses implements Enclosure {
 
     /** Returns false only for a process that is certainly not an app's. */
     private boolean inspect(
-            int pid, IntFunction<Signal> signalForRun, Set<Integer> alive, Map<Integer, Integer> runsToKill)
+            int pid, IntFunction<Signal> signalForRun, Set<Integer> alive, Map<Integer, Integer> runsToEnd)
             throws IOException {
         long mark = readMark(pid);
         if ((mark & ~RUN_BITS) != boxBits) {
@@ -156,26 +156,26 @@ final class MarkedProcesses implements Enclosure {
         }
         int run = (int) (mark & RUN_BITS);
         Signal signal = signalForRun.apply(run);
-        if (signal == Signal.KILL) {
-            runsToKill.put(pid, run);
+        if (signal == Signal.KILL || signal == Signal.TERM) {
+            runsToEnd.put(pid, run);
         } else if (send(pid, run, signal)) {
             alive.add(run);
         }
         return true;
     }
 
-    /** When a parent dies, the kernel sends SIGCONT to its stopped children in other process groups. So they die first. */
-    private void killYoungestFirst(Map<Integer, Integer> runsByProcess, Set<Integer> alive) {
-        Map<Integer, Long> births = new HashMap<>();
-        for (int pid : runsByProcess.keySet()) {
-            births.put(pid, ProcessStat.of(pid).map(ProcessStat::startTicks).orElse(0L));
-        }
-        var byAge = new ArrayList<>(births.entrySet());
-        byAge.sort(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()));
-        for (var birth : byAge.reversed()) {
-            int run = requireNonNull(runsByProcess.get(birth.getKey()));
-            if (send(birth.getKey(), run, Signal.KILL)) {
-                alive.add(run);
+    /**
+     * When a parent dies, the kernel sends SIGCONT to its stopped children in other process groups. So they die first. But
+     * a parent is asked first, or it could exit with the child that it waits for, and save nothing.
+     */
+    private void endInOrder(Map<Integer, Integer> runsByProcess, IntFunction<Signal> signalForRun, Set<Integer> alive) {
+        List<Integer> oldestFirst = ProcessStat.oldestFirst(runsByProcess.keySet());
+        for (Signal signal : List.of(Signal.KILL, Signal.TERM)) {
+            for (int pid : signal == Signal.KILL ? oldestFirst.reversed() : oldestFirst) {
+                int run = requireNonNull(runsByProcess.get(pid));
+                if (signalForRun.apply(run) == signal && send(pid, run, signal)) {
+                    alive.add(run);
+                }
             }
         }
     }

@@ -8,7 +8,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -87,6 +90,16 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
         } catch (IOException gone) {
             return false;
         }
+    }
+
+    /** So parents come before their children. */
+    static List<Integer> oldestFirst(Collection<Integer> pids) {
+        Map<Integer, Long> births = new HashMap<>();
+        pids.forEach(pid -> births.put(pid, of(pid).map(ProcessStat::startTicks).orElse(0L)));
+        return births.entrySet().stream()
+                .sorted(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Every process, highest id first: apps are mostly younger than the rest of the machine. */

@@ -116,8 +116,9 @@ final class RunCgroups implements Enclosure {
     }
 
     private void terminate(int run) throws IOException {
-        for (String line : Files.readAllLines(cgroupOf(run).resolve("cgroup.procs"))) {
-            int pid = Integer.parseInt(line);
+        List<String> members = Files.readAllLines(cgroupOf(run).resolve("cgroup.procs"));
+        for (int pid :
+                ProcessStat.oldestFirst(members.stream().map(Integer::valueOf).toList())) {
             // Pin the process and then look again: its id could have been reused.
             try (var process = linux.open(pid).orElse(null)) {
                 if (process != null && runOf(pid).equals(OptionalInt.of(run))) {

@@ -80,6 +80,27 @@ class GuardedCommandTest {
     }
 
     @Test
+    void parentGetsSigtermBeforeTheChildThatItWaitsFor() throws Exception {
+        // The other children keep the sweep busy between the two.
+        String script = """
+                trap 'echo >saved; exit' TERM
+                for _ in $(seq 300); do sleep 600 & done
+                echo $$ >shop
+                wait $!
+                """;
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script, ofSeconds(20))) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
+            eventually("it runs", () -> pids("shop").size() == 1);
+
+            fixture.tell(guard -> guard.stop(1));
+            eventually("it is gone", () -> fixture.gone.containsKey(1));
+
+            assertThat(folder.resolve("saved")).exists();
+        }
+    }
+
+    @Test
     void timeToStopDoesNotRunWhileTheAppIsFrozen() throws Exception {
         String script = "trap 'echo >saved; exit' TERM; echo $$ >shop; sleep 600 & wait";
         try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script, ofSeconds(3))) {
