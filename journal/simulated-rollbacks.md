@@ -19,6 +19,9 @@ A binding that goes back by some seconds has seldom lost just as many writes as 
 |---|---|
 | Seeds 88100001 to 88104000, with three of the faults | 0 |
 | Seeds 88200001 to 88203000, with all four | 0 |
+| Seeds 88300001 to 88304000, with all four, after the fixes to deadlines | 0 |
+
+Each of the four is also a planted bug, and was caught, at seeds 153, 3057, 748 and 748.
 
 `RollbackHalts` starts from a node's own report, so it cannot see a node that fails to notice. It also missed the race in F27's first fix. The other checkers still excuse damage.
 The Spin models are unchanged: no rule of the lease or the seal has changed, and they hold neither bindings nor damage.
