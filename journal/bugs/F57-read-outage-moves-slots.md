@@ -8,7 +8,8 @@
 They were by then a minority, so the rule that distrusts a check which most boxes fail did not apply.
 
 **Fix.** A box cannot know whether others can read, but a warden does. For 10 s after an outage of its own reads it records no new `unwell`.
+At first only 2 s without an answer counted as one. With nine reads in ten failing, a warden that had just taken over was lucky, and slots moved. Six failures in a row count too.
 
-**Test.** `noSlotMovesAsUnwellWhenReadsReturn` in `OneSidedOutageTest`.
+**Test.** `noSlotMovesAsUnwellWhenReadsReturn` and `norDoesOneWhileAFewReadsGetThrough` in `OneSidedOutageTest`.
 
 **Cost.** A box that really turns unwell just then is emptied up to 10 s later.

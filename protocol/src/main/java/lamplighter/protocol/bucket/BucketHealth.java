@@ -33,8 +33,8 @@ public final class BucketHealth {
     /** Up to this share of the latest calls, refusals are no brown-out. It takes two in a row to pass it. */
     private static final double STRAY_REFUSALS = 0.4;
 
-    /** A throttle refuses at random, so it takes this many in a row to show that it lets no read through. */
-    private static final int THROTTLES_OF_AN_OUTAGE = 6;
+    /** Reads fail, or are throttled, at random, so it takes this many in a row to show an outage. */
+    private static final int READS_OF_AN_OUTAGE = 6;
 
     private double latencyNanos = 50e6;
     private Duration lastLatency = Duration.ZERO;
@@ -51,6 +51,7 @@ public final class BucketHealth {
     private LocalTick returnedAt = LocalTick.LONG_AGO;
     private LocalTick readsReturnedAt = LocalTick.LONG_AGO;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
+    private int readsFailed;
     private int readsThrottled;
     private LocalTick readsThrottledSince = LocalTick.LONG_AGO;
     private double failingShare;
@@ -72,6 +73,7 @@ public final class BucketHealth {
         heard(access, now);
         if (access == Access.READ) {
             readsThrottled = 0;
+            readsFailed = 0;
             refusedWrites.read(true, now);
         }
         answeredAt = now;
@@ -95,6 +97,9 @@ public final class BucketHealth {
         lastFailure = failure;
         if (access == Access.READ) {
             refusedWrites.read(false, now);
+            if (failure.kind() != Failure.Kind.THROTTLED && ++readsFailed >= READS_OF_AN_OUTAGE) {
+                readsReturnedAt = now;
+            }
         }
         if (failure.kind() != Failure.Kind.THROTTLED) {
             return;
@@ -125,8 +130,7 @@ public final class BucketHealth {
         if (isAway(now)) {
             returnedAt = now;
         }
-        boolean allThrottled =
-                readsThrottled >= THROTTLES_OF_AN_OUTAGE && !now.isBefore(readsThrottledSince.plus(OUTAGE));
+        boolean allThrottled = readsThrottled >= READS_OF_AN_OUTAGE && !now.isBefore(readsThrottledSince.plus(OUTAGE));
         if (allThrottled || isAway(Access.READ, now)) {
             readsReturnedAt = now;
         }
@@ -244,7 +248,7 @@ public final class BucketHealth {
         return returnedAt;
     }
 
-    /** The same for reads alone, where a throttle that lets none through counts too. */
+    /** The same for reads alone, where a run of failures or throttles counts too. */
     public LocalTick readsReturnedAt() {
         return readsReturnedAt;
     }

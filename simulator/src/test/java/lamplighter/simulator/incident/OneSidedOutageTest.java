@@ -97,6 +97,15 @@ class OneSidedOutageTest extends Incident {
     }
 
     @Test
+    void norDoesOneWhileAFewReadsGetThrough() {
+        open(60, 1, 240, Settings.DEFAULT);
+        nothingMovesIn(() -> {
+            fleet.store().refuse(READ, UNAVAILABLE, 0.9, seconds(300));
+            runFor(300);
+        });
+    }
+
+    @Test
     void aBoxRidesOutThrottledWrites() {
         open(3, 1, 1, RIDING);
         nothingMovesIn(() -> {
