@@ -26,3 +26,12 @@ It only ever delays a seal, so the models, in which no step is forced, are uncha
 **What is left.** Fleets of 6 and 60 were simulated for 60 s with 30, 50, 65, 80 and 97% of writes throttled or failing, under two seeds. The four runs in which 65% failed with
 no throttle each sealed one live box, and the other 36 none. The likely cause is a warden whose own writes were lucky, while leases were not stretched.
 Demanding that the verdicts in a row also span a second still sealed a box in 4 of 80 such runs, and was not kept.
+`nobodyIsSealedWhileTwoWritesInThreeFail` in `KnownGapsTest` shows this, and is expected to fail.
+
+**Campaigns.** Each is a first run, with the two new faults. None had a failure.
+
+| code | seeds |
+|---|---|
+| The first fixes of F55 to F57 | 2,000 small, from 91000001 |
+| With F93's | 5,000 small, from 92000001; 16 of the reference size, from 92500001 |
+| With F57's second part | 2,500 small, from 93000001 |
