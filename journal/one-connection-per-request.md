@@ -11,9 +11,22 @@ A connection may carry another request only if both ends surely agree where the 
 | Repeat the request that fails | It may have been seen, and a wrong page is no failure. |
 | No reuse after a HEAD, a 204, a 304 or a request with a body | Mends the cases that were found. But Node lets an app write past its `Content-Length`, and nothing can see bytes that have yet to arrive. Not built. |
 | Reuse only after a chunked reply | Keeps the pool, and its races with a freeze and with the app's own timers, for few replies. Not built. |
-| **No reuse** | No promise, trial or pool is left to be wrong. |
+| No reuse (2c522d5) | Nothing is left to be wrong, but it starved busy Node apps; see below. |
+| **No reuse, but for a busy app that proves where its reply ended** | |
 
 The box sends no `Connection: close`. Some servers would then end their replies by closing, which hides a crash.
+
+## The proof
+
+An independent test ran a Node app that works in slices of 20 ms, at 150 requests a second. Node accepts one connection in each turn of its loop, so with no reuse two thirds failed, where 0.4.0 failed none.
+
+Node answers an unknown `Expect` with 417 by itself, and only after the app has ended the reply before. So the box sends such a request behind the reply. If the very next bytes are that
+answer, the body was read and nothing trails the reply. It does so only for an app with eight connections open that promises `Keep-Alive`. That test then passed: 2,875 of 2,875, at a median of 20 ms (`ProbeTest`).
+
+Two risks remain, for busy Node apps only. One that blocks its loop beyond its `keepAliveTimeout` closes kept connections unread, as it does behind any proxy. And the answer carries no secret, so an app
+that writes a visitor's bytes past its stated length could be made to imitate it.
+
+The same test found that a driver's `list` which failed for 2 s got an app at its own address killed as not listening, since every request needed one. A failed listing is asked again (`FailedListingTest`).
 
 ## Cost
 

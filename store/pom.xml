@@ -4,7 +4,7 @@
   <parent>
     <groupId>lamplighter</groupId>
     <artifactId>lamplighter-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>lamplighter-store</artifactId>
   <description>A small S3 server that stands in for the real bucket.</description>

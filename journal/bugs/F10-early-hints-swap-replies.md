@@ -6,10 +6,13 @@
 
 **Cause.** The relay passed every interim reply on. nginx 1.22 takes a 103 for the final reply, and reuses the connection while the real one is still to come.
 
-**Fix.** Box and edge pass on only 100 and 101. A status below 100 or above 999, which left the next hop equally unsure of the framing, is a 502.
+**Fix.** An edge passes on only 100 and 101. A status below 100 or above 999, which left the next hop equally unsure of the framing, is a 502.
 
 **Other options.** Mending the recipe would leave deployed copies exposed.
 
 **Test.** `FramingTest.aProxyInFrontGetsOneHeadForEachRequest`. In the case, 0 of 375 visitors got a wrong reply.
 
-**Cost.** Apps lose Early Hints, and a 102 does not extend `--reply-timeout`.
+**Cost.** Apps lose Early Hints.
+
+**A regression.** The first fix (2c522d5) dropped them on the box. An independent test found that a long job which sent `102 Processing` then got 504. The box sends the edge a bare 102 for each, which
+starts its clock anew: `LimitsTest.interimRepliesShowThatTheAppIsAtWork`.

@@ -10,3 +10,5 @@
 **Fix.** The keys are truly ambiguous, so `init` makes no cluster under such a prefix. One that exists already keeps working, and keeps the risk until it is moved.
 
 **Test.** `CommandsIT.noClusterIsMadeAmongAnothersBeats`. The fix costs nothing.
+
+**What is open** is shown by `open-bugs/F105-recover-overwrites-a-neighbour.cjs`, which is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** While the app's listen queue was full the box reused its connections. The body arrived after the next request had been sent, and was read as its reply.
 
-**Fix.** [One connection for each request](../one-connection-per-request.md).
+**Fix.** [One connection for each request](../one-connection-per-request.md), unless the server proves where the last exchange ended.
 
 **Test.** `FramingTest.noPromiseGetsAnAppsConnectionASecondRequest`. In the case, 0 of 7,890 visitors got a wrong reply or failed.
 

@@ -12,6 +12,6 @@ that file from one that a person typed. The refusal loses nothing, and the file 
 
 **Tried and weighed.** A mark in the export could be typed as easily, and would change a format that scripts read.
 
-**Test.** None.
-
 **Cost.** None.
+
+**What is open** is shown by `open-bugs/F112-old-export-cannot-be-imported.cjs`, which is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** None: such an edge can serve nothing.
 
 **What is left.** An edge that is cut off together with some boxes hears from them that the bucket is away, and takes that for an outage of the whole bucket.
+
+**What is open** is shown by `open-bugs/F43-isolated-edge-stays-ready.cjs`, which is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The app had promised `Keep-Alive`, so the box reused a connection on which the app had stopped reading.
 
-**Fix.** [One connection for each request](../one-connection-per-request.md).
+**Fix.** [One connection for each request](../one-connection-per-request.md), unless the server proves where the last exchange ended.
 
 **Test.** `FramingTest.noPromiseGetsAnAppsConnectionASecondRequest`. In the case, 0 of 10 failed.
 

@@ -23,3 +23,5 @@ the edge served under 100 requests a second, and only the first version was run 
 **Test.** `LoadShedderTest` and `ContainmentTest.anEdgeThatStaysShortOfCpuRefusesSomeOfAHotAppsRequestsAndNoneOfANeighbours`.
 
 **Cost.** A starved edge refuses requests that might have been served late: 29% of the hot app's, against 11% that timed out without it.
+
+**What is open** is shown by `open-bugs/K30-overloaded-edge-sheds-nothing.cjs`, which is expected to fail.

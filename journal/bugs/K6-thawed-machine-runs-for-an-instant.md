@@ -11,3 +11,5 @@ So either the takeover waits for proof that the machine is off, which breaks pro
 With a hidden pause, the machine's memory and clocks are those of a machine that was never paused, so it acts like one until something from outside reaches it. Asking the bucket before each reply would only move the gap to between that answer and the reply.
 
 **What holds regardless.** Commits are fenced by the bucket and need no clock (`GuardIT.commitOfAnAppThatWakesFromAMachinePauseIsRefused`). An edge forwards only to the bound incarnation. Other storage must be fenced by `LAMPLIGHTER_GENERATION`.
+
+**What is open** is shown by `open-bugs/K6-thawed-machine-runs-for-an-instant.cjs`, which is expected to fail.

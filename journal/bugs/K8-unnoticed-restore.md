@@ -18,3 +18,5 @@ If only one binding went back, only a box that had seen it can tell.
 **Tests.** `DamageIT.aBoxThatWasStoppedThroughARestoreRemembersTheNewerBucket`, and three in `RollbackTest`.
 
 **Cost.** A small synced write a second at most; not measured. Restarting the nodes no longer clears damage whose halt had yet to land.
+
+**What is open** is shown by `open-bugs/K8-unnoticed-restore-serves-old-data.cjs`, which is expected to fail.

@@ -12,6 +12,8 @@ change nothing, and again after the wait, when boxes have put the settings back 
 
 **Tests.** `RecoveryTest.aBeatThatRidesOutStopsARecoveryThoughRideOutIsOff` and `withNoSettingsLeftARecoveryNeedsTheOperatorsWord` fail on 0.4.0. The first case and its control pass.
 
+**Still open**, by reading: a warden stops taking a lost beat for a rider's 60 s after `ride-out=off`. It has no test yet.
+
 **What no fix can reach.** A backup from before `ride-out=on`, restored while every box is cut off, is the same bytes as the bucket of a fleet that never rode.
 
 **Cost.** `recover` on an empty bucket with no box running needs the flag, and says so only after 22 s. It also refuses for a beat or two after `ride-out=off`, as the control showed.
