@@ -1,7 +1,7 @@
 """Upgrades a fleet on loopback from an older release to this checkout, under load, and checks every answer.
 
-It exits 1 if a request fails, a count or a generation is wrong, an old node is stranded, or the old release is not shut
-out at the end. Halfway, with the load paused, one box of each release is killed and taken over.
+It exits 1 if a request fails, a count or a generation is wrong, an old node is stranded, or a release of format 1
+is not shut out at the end. Halfway, with the load paused, one box of each release is killed and taken over.
 """
 
 import argparse
@@ -172,6 +172,7 @@ class Upgrade:
         self.fleet = fleet
         self.old = old
         self.load = load
+        self.format_rises = "bucket format 1" in fleet.must(old, "--version")
 
     def say(self, step: str) -> None:
         """Names the next step."""
@@ -196,7 +197,7 @@ class Upgrade:
             if ask(edge.admin, "PUT", f"/v1/hostnames/by-{edge.name}.example?wait=30s") != 201:
                 raise BrokenError(f"{edge.name} did not add and serve a hostname")
         for refused in (["cluster", "upgrade", "--force"], ["cluster", "set", "retry-reads=on"]):
-            if fleet.run(NEW, *refused).returncode != 1:
+            if self.format_rises and fleet.run(NEW, *refused).returncode != 1:
                 raise BrokenError(f"{' '.join(refused)} was not refused while old boxes run")
         for box, release in [(fleet.boxes[-1], self.old), (fleet.boxes[0], NEW)]:
             self.say(f"killing {box.name}")
@@ -214,7 +215,8 @@ class Upgrade:
         fleet = self.fleet
         self.say("waiting for the format to rise")
         wait_until("the format rises", lambda: json.loads(fleet.must(NEW, "status", "--json"))["format"] == 2)
-        if "upgrade Lamplighter" not in fleet.run(self.old, "hosts", "add", "late.example").stderr:
+        late = fleet.run(self.old, "hosts", "add", "late.example")
+        if self.format_rises and "upgrade Lamplighter" not in late.stderr:
             raise BrokenError("the old release can still change hostnames")
         fleet.must(NEW, "cluster", "set", "retry-reads=on")
         self.say("restarting the store on the new release")

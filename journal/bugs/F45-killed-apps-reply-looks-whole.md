@@ -15,3 +15,5 @@ gets its last chunk only once the guard has said that it is not killing the run,
 
 **Cost.** One round trip to the guard before such a reply ends, shared by a run's requests; not measured. An app that exits right after a whole reply and leaves a helper running may have that reply marked as cut.
 The crash of a worker, or of a driver's app, still looks like the end: nothing tells the box of it in time.
+
+**What is open** is shown by `open-bugs/F45-crashed-workers-reply-looks-whole.cjs`, which is expected to fail.
