@@ -1,6 +1,6 @@
 # K1: a forgotten beat gets a serving box sealed
 
-**Not fixed.** `open-bugs/K1-forgotten-beat-seals-a-serving-box.cjs` shows it on real processes, and is expected to fail.
+**Fixed for a box that an edge reaches.** For one that is cut off from everything, `open-bugs/K1-forgotten-beat-seals-a-serving-box.cjs` shows it on real processes, and is expected to fail.
 
 **Found by** the simulator.
 
@@ -16,5 +16,17 @@ after the seal. The forgotten beat may have stated 20 s.
 | Keep the sealed box in the roster for 20 s | Built: see the commit "Try waiting the longest lease after a warden's seal". Its test passes. But it breaks promise 3: 16 of the 29 tests of silent boxes, outages, brown-outs and heirs failed, nine of them on the 45 s or the 15 s after an outage. |
 | Drop it at once, and let heirs claim but wake nothing for 20 s | Not built. By the sum of the deadlines it keeps both, with 9 s to spare at 600 boxes in a brown-out. Every usual failover would take about 28 s instead of 8, which is longer than an edge holds a request. |
 | Write each beat and seal to two keys | Not built. It needs no wait, but doubles the beats, cannot run beside 0.4.0, and fails if both keys go back together. |
+| Count a beat only once the next has shown that it stood for a warden's whole period | Not built. It proves nothing to a warden that missed a listing, as each does in an outage, and that one is back to waiting 20 s. |
+| Have each edge tell the box when it reads a roster without it | **Kept.** One message, `ToBox.Dropped`, on a link that was about to be closed. |
 
-So a fix is possible, at one of those prices. Neither wait helps if the store forgets the seal too, and the box can still beat.
+**The fix.** The argument above is about the bucket, and an edge is a second path to the box. It reads the roster before it tells the heir to look, and the heir still has a read and a claim to make. That is a head start and
+no proof, so the assumption stays in the promises. The first script, which cut the box off from the bucket alone, failed on 0.4.0 and passed twice with the fix.
+`ForgottenBeatTest` fails without it. The models need no change: to them a box that stops early has crashed. 0.4.0's boxes skip the message.
+
+A wrong guess: that this would also stop a thawed machine at once (K6). The edge has given its link up long before the seal.
+
+**What is left has no fix within the promises.** A box that nobody reaches learns nothing, so its heirs would have to wait. Two keys do not avoid that: the likely fault, a store that fails over to a replica that lags, takes both back.
+Waiting to drop it breaks promise 3, as measured. Waiting to wake breaks "a usual failover takes little more than the lease" for every death, and outlasts the 25 s for which a request is held.
+Neither wait helps if the store forgets the seal too.
+
+**Cost.** None in time. Whoever holds an edge's key can make a box kill its apps and join again.

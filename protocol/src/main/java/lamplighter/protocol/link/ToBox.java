@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Vouch.class),
     @JsonSubTypes.Type(ToBox.Silent.class),
     @JsonSubTypes.Type(ToBox.Withdrawal.class),
-    @JsonSubTypes.Type(ToBox.CatalogQuery.class)
+    @JsonSubTypes.Type(ToBox.CatalogQuery.class),
+    @JsonSubTypes.Type(ToBox.Dropped.class)
 })
 public sealed interface ToBox {
     /** Opens every link. {@code edge} names one run of an edge; a box that is another incarnation hangs up. */
@@ -47,6 +48,9 @@ public sealed interface ToBox {
 
     /** From an edge that cannot read the bucket: asks the box to read the catalog's version, and put it in its word. */
     record CatalogQuery() implements ToBox {}
+
+    /** The last message on a link: the edge has read a roster that the box has left. */
+    record Dropped() implements ToBox {}
 
     /** A witness's answer to a {@link ToEdge.VouchRequest}. */
     record Vouch(long term, long serial) implements ToBox {}

@@ -216,12 +216,13 @@ final class BoxSession {
         }
     }
 
-    /** The member has left the roster. */
+    /** The member has left the roster. It has stopped, unless the store forgot its last beat, so it is told. */
     void end() {
         started = true;
         leaseUntil = LocalTick.LONG_AGO;
         scope.close();
         if (connection != null) {
+            connection.link.send(new ToBox.Dropped());
             connection.link.close();
             connection = null;
         }

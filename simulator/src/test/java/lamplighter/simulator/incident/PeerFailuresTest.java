@@ -139,6 +139,7 @@ class PeerFailuresTest extends Incident {
         BoxMachine sleeper = owner();
         assertThat(post()).isInstanceOf(Answer.Served.class);
 
+        sleeper.isolate(FOR_GOOD); // Or an edge would stop it first.
         sleeper.suspend(seconds(40)); // Its app commits the moment it wakes.
         runUntilShopLeaves(sleeper);
         runFor(1);
