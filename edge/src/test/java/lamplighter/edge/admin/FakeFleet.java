@@ -70,6 +70,7 @@ final class FakeFleet implements Fleet {
                 new TreeSet<>(),
                 List.copyOf(departures),
                 null,
+                null,
                 null);
     }
 

@@ -10,12 +10,12 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.ETag;
-import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.ProgressMark;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
@@ -35,7 +35,6 @@ public final class BeatTable {
     private long indexedEpoch;
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
-    private LocalTick rideOutSeenAt = LocalTick.LONG_AGO;
     private int listed;
 
     /** Since when this node has been listing, and has seen no box come back from an outage. */
@@ -50,7 +49,6 @@ public final class BeatTable {
     /** Takes up the last read of the roster, with the watches in its progress mark. */
     public void rosterRead() {
         working.answered(follower.readAt());
-        rideOutSeenAt = follower.roster().settings().rideOut() ? context.now() : rideOutSeenAt;
         ProgressMark.Seen seen = follower.mark();
         if (seen.at().equals(markSeenAt)) {
             return;
@@ -100,15 +98,16 @@ public final class BeatTable {
     }
 
     /**
-     * The term on which a box may be riding if its last beat is lost. A box that has lost the bucket does not hear that
-     * riding out was turned off, so the present setting alone proves nothing.
+     * The term on which a box may be riding if its last beat is lost.
      *
      * @param older a version that it wrote earlier, if one is known
      */
     @Nullable
-    WitnessTerm lostTerm(@Nullable Beat older) {
+    WitnessTerm lostTerm(@Nullable Member member, @Nullable Beat older) {
         WitnessTerm named = older == null ? null : older.witnesses();
-        boolean mayRide = (named != null && named.ridesOut()) || !context.elapsed(rideOutSeenAt, Deadlines.REBOUND);
+        Roster roster = follower.roster();
+        boolean mayRide = (named != null && named.ridesOut())
+                || (member == null ? roster.settings().rideOut() : roster.mayRide(member));
         return mayRide ? WitnessTerm.UNKNOWN : null;
     }
 

@@ -95,7 +95,7 @@ public final class MembershipDiff {
         if (beat.incarnation().equals(member.incarnation())) {
             return beat.witnesses();
         }
-        return beat.follows().contains(member.incarnation()) ? null : table.lostTerm(null);
+        return beat.follows().contains(member.incarnation()) ? null : table.lostTerm(member, null);
     }
 
     /** By the word of one of its witnesses, who are asked for it, or of its own agent, which has joined anew. */

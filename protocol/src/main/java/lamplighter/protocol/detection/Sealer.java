@@ -105,8 +105,9 @@ public final class Sealer {
     private void seal(ObservedBeat observed, Beat beat, SealRule.Seal seal) {
         String cause = (seal.witnessed() ? "its witnesses heard nothing for %s" : "silent for its lease of %s")
                 .formatted(Spans.text(seal.lease()));
-        WitnessTerm mayRideOn =
-                requireNonNull(observed.age).mayHaveGoneBack() ? table.lostTerm(beat) : seal.mayRideOn();
+        WitnessTerm mayRideOn = requireNonNull(observed.age).mayHaveGoneBack()
+                ? table.lostTerm(table.member(observed.box), beat)
+                : seal.mayRideOn();
         Beat sealed = mayRideOn == null
                 ? beat.sealed(context.uniqueId(), cause, true)
                 : beat.sealedUnconfirmed(context.uniqueId(), cause, mayRideOn);
@@ -132,7 +133,11 @@ public final class Sealer {
         }
         String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
         Beat standIn = Beat.standIn(
-                member.incarnation(), member.profile(), member.state(), member.admitted(), table.lostTerm(null));
+                member.incarnation(),
+                member.profile(),
+                member.state(),
+                member.admitted(),
+                table.lostTerm(member, null));
         scanner.rewrite(
                 observed,
                 standIn.evicted(context.uniqueId(), cause),

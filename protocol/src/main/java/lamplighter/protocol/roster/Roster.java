@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param blanks null once one of those slots has had a second heir, or been amended
  * @param standbys for each slot whose heir has gone silent, the number of the member that is next in line. It is negated
  *     once an earlier standby has gone silent too, and any box may then take the slot. Null while there are none.
+ * @param riders how many members had been admitted when {@code ride-out} was last turned off, if it ever was
  */
 public record Roster(
         long epoch,
@@ -45,7 +46,9 @@ public record Roster(
         @JsonSerialize(converter = SlotTable.ToMap.class)
         @JsonDeserialize(converter = SlotTable.FromMap.class)
         @Nullable
-        SlotTable standbys) {
+        SlotTable standbys,
+
+        @Nullable Integer riders) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
@@ -62,6 +65,7 @@ public record Roster(
             SlotTable.EMPTY,
             new TreeSet<>(),
             List.of(),
+            null,
             null,
             null);
 
@@ -187,6 +191,11 @@ public record Roster(
                 || (departures.size() >= DEPARTURES_KEPT
                         && departures.get(departures.size() - DEPARTURES_KEPT).epoch() > since);
         return forgotten || departure(incarnation) != null;
+    }
+
+    /** Whether the member may ride out an outage. One that has lost the bucket does not hear that this was turned off. */
+    public boolean mayRide(Member member) {
+        return settings.rideOut() || (riders != null && member.number() <= riders);
     }
 
     /** The boxes that have left, and may still be riding out an outage with their witnesses. */

@@ -19,6 +19,7 @@ final class RosterEdit {
     private Settings settings;
     private @Nullable String halt;
     private int admissions;
+    private @Nullable Integer riders;
     private @Nullable List<Member> members;
     private SlotTable.Edit heirs;
     private SlotTable.Edit touched;
@@ -33,6 +34,7 @@ final class RosterEdit {
         settings = start.settings();
         halt = start.halt();
         admissions = start.admissions();
+        riders = start.riders();
         heirs = new SlotTable.Edit(start.heirs());
         touched = new SlotTable.Edit(start.touched());
         standbys = new SlotTable.Edit(Objects.requireNonNullElse(start.standbys(), SlotTable.EMPTY));
@@ -54,10 +56,12 @@ final class RosterEdit {
                     new TreeSet<>(),
                     List.of(),
                     null,
+                    null,
                     null);
             epoch = start.epoch();
             halt = null;
             admissions = 0;
+            riders = null;
             heirs = new SlotTable.Edit(SlotTable.EMPTY);
             touched = new SlotTable.Edit(SlotTable.EMPTY);
             standbys = new SlotTable.Edit(SlotTable.EMPTY);
@@ -76,7 +80,11 @@ final class RosterEdit {
             });
             drained = names;
         }
+        boolean rodeOut = settings.rideOut() && change.floor() == null;
         settings = Objects.requireNonNullElse(change.settings(), settings);
+        if (rodeOut && !settings.rideOut()) {
+            riders = admissions;
+        }
         halt = halt == null ? change.halt() : halt;
         return this;
     }
@@ -106,7 +114,8 @@ final class RosterEdit {
                 drained == null ? start.drained() : drained,
                 departures,
                 blanks,
-                named.differences(SlotTable.EMPTY).findAny().isPresent() ? named : null);
+                named.differences(SlotTable.EMPTY).findAny().isPresent() ? named : null,
+                riders);
     }
 
     private void applyToMembers(Change change) {

@@ -57,4 +57,28 @@ class RidingBeatWentBackTest extends Incident {
         runFor(5);
         assertThat(allBut(box)).noneMatch(other -> serves(other) && serves(box));
     }
+
+    @Test
+    void norIsItWhenItsBeatIsLostAndTheWardensNeverSawRideOutOn() {
+        open(6, 3, 1, WITNESSED.withRideOut(true));
+        runFor(10);
+        BoxMachine box = owner();
+        IncarnationHistory life = lifeOf(box);
+        box.uplink().cut(FOR_GOOD);
+        fleet.edges().forEach(edge -> edge.uplink().cut(FOR_GOOD));
+        allBut(box).forEach(BoxMachine::powerOff);
+        complete(fleet.operator().set("ride-out", settings -> settings.withRideOut(false)));
+        fleet.store().table().lose(Beat.key(box.name()));
+        allBut(box).forEach(other -> {
+            other.isolate(FOR_GOOD);
+            other.start();
+        });
+
+        runUntil(() -> !isMember(life));
+        runFor(15);
+
+        assertThat(serves(box)).isTrue();
+        assertThat(history.roster().unconfirmed()).anyMatch(gone -> gone.box().equals(box.name()));
+        assertThat(allBut(box)).noneMatch(this::serves);
+    }
 }
