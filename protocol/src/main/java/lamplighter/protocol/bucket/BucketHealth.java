@@ -66,6 +66,11 @@ public final class BucketHealth {
     public void asked(Access access, boolean again, LocalTick now) {
         waitingSince.putIfAbsent(access, now);
         askedAt.put(access, now);
+        askedInTurn(again);
+    }
+
+    /** A call that waits for the budget between its copies. The gaps are this node's own, so they show no outage. */
+    public void askedInTurn(boolean again) {
         failingShare += WEIGHT_OF_NEWEST * ((again ? 1 : 0) - failingShare);
     }
 

@@ -85,7 +85,11 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
         int attempt = ++sent;
         LocalTick began = context.now();
         next = context.after(backoff.next(null, attempt), this::start);
-        context.bucketHealth().asked(access, attempt > 1, began);
+        if (isPaced()) {
+            context.bucketHealth().askedInTurn(attempt > 1);
+        } else {
+            context.bucketHealth().asked(access, attempt > 1, began);
+        }
         call.accept(result -> {
             if (result instanceof Failure failure) {
                 failed(failure, attempt, began);
@@ -102,7 +106,11 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
 
     /** Beats, seals and the roster's writes. Bindings are left out, since a store may throttle their prefix alone. */
     private boolean isLikeABeat() {
-        return access == BucketHealth.Access.WRITE && context.permits().equals(RequestPermits.RESERVED);
+        return access == BucketHealth.Access.WRITE && !isPaced();
+    }
+
+    private boolean isPaced() {
+        return !context.permits().equals(RequestPermits.RESERVED);
     }
 
     private void failed(Failure failure, int attempt, LocalTick began) {

@@ -78,6 +78,19 @@ class BudgetTest {
     }
 
     @Test
+    void aRetryThatWaitsForItsTurnIsNoOutage() {
+        var slow = new Budget(context, () -> new Timings(Settings.DEFAULT, 3000), () -> true);
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
+        slow.enqueue(Priority.CLAIM, context.now(), job -> RetriedReads.object(job.context(), "key", _ -> job.end()));
+        world.runFor(ofSeconds(1));
+        world.failWith(null);
+        world.runFor(ofSeconds(20));
+
+        assertThat(context.bucketHealth().answeredAt()).isNotEqualTo(LocalTick.LONG_AGO);
+        assertThat(context.bucketHealth().returnedAt()).isEqualTo(LocalTick.LONG_AGO);
+    }
+
+    @Test
     void slotsThatAreReassignedAgainAndAgainAreNotPacedAsIfEachMoveWereMade() {
         for (int epoch = 0; epoch < 100; epoch++) {
             budget.fleetGiven(3000, 3000);
