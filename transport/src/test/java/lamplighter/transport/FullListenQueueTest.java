@@ -56,7 +56,7 @@ class FullListenQueueTest {
             try {
                 answerAll(connection);
             } finally {
-                Thread.sleep(50); // So that the queue stays full.
+                Thread.sleep(300); // So that the queue stays full.
             }
         });
 

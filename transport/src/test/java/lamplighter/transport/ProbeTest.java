@@ -88,6 +88,23 @@ class ProbeTest {
         assertThat(probedConnection().send(bytes).rest()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {OK, "HTTP/1.1 200 OK\nSet-Cookie: "})
+    void bytesOnAKeptConnectionEndItAndReachNobody(String stray) throws Exception {
+        RawClient app = probedConnection().send(NODES_ANSWER);
+        awaitBox();
+        app.send(stray);
+        awaitBox();
+
+        RawClient next = open(chain.client()).send(GET);
+
+        assertThat(app.rest()).isEmpty();
+        RawClient fresh = open(chain.accept());
+        fresh.read();
+        fresh.send(OK.replace("ok", "no"));
+        assertThat(next.read().body()).isEqualTo("no");
+    }
+
     @Test
     void aKeptConnectionIsNotUsedWhenTheAppMayBeFrozen() throws Exception {
         RawClient app = probedConnection().send(NODES_ANSWER);
