@@ -6,7 +6,7 @@ from audit.entries import Activity, Preparation, Request
 from audit.judging.check import Findings
 from audit.judging.history import History
 
-# The audit's `--hang-timeout`, and a wide margin. The documents give no figure.
+# The audit's `--hang-timeout`, or the failed starts, and a wide margin. The documents give no figure.
 CURED_S = 18
 # The documents' 7.5 s of pauses between five failed starts, and the audit's allowance for the starts and the move.
 MOVED_S = 12
@@ -43,7 +43,7 @@ def sick_apps_are_cured(history: History) -> Findings:
         due = fault.began + CURED_S
         if fault.kind == "no-start":  # Its box learns of it only when a request has it start the app.
             first = min((one.sent for one in requests if one.status != 200), default=math.inf)
-            due = first + MOVED_S
+            due = min(due, first + MOVED_S)
         for request in requests:
             if due <= request.sent:
                 yield None if request.status == 200 else f"{request} came long after {fault}"

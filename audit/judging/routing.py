@@ -1,6 +1,6 @@
 """Promise 4, also under damage: a request goes to the bound incarnation or is refused with a reason."""
 
-from audit.entries import STORE, Activity, Environment, Lookup, Request
+from audit.entries import Activity, Environment, Lookup, Request
 from audit.judging.catalog import wildcard_over
 from audit.judging.check import Findings, grouped
 from audit.judging.history import History
@@ -11,9 +11,6 @@ ROUTE_LAG_S = 20
 # `--hold-timeout`, less what an edge's clock may be off by.
 HOLD_S = 25 * 0.995
 READ_RETRIES = 2
-KILLED_S = 0.5
-# These give no cause to kill an app in the middle of a reply.
-SPARING = ("drain", "terminate", "brown-out", "backup")
 # An edge that has lost the bucket for this long, by its last read before that, gives up on its catalog.
 CUT_OFF_S = 15 - 3
 HELD_REASONS = ("moving", "not-owner", "stale-catalog", "lease-lapsed", "bucket-away", "starting")
@@ -64,15 +61,11 @@ def lookups_name_an_owner(history: History) -> Findings:
 
 
 def failures_are_explained(history: History) -> Findings:
-    """A failure is a 404 or 503 with a reason, or a 502 or 504 without. Only a faulty edge leaves a client hanging.
-
-    A reply that had begun is cut off if a fault ends its app's run at that moment.
-    """
+    """A failure is a 404 or 503 with a reason, or a 502 or 504 without. Only a faulty edge leaves a client hanging."""
     for request in history.all(Request):
         if request.status != 200:
             sound = {
-                0: bool(history.troubles(request.edge, request.sent - 5, request.received))
-                or (request.text.startswith("IncompleteRead") and _died_answering(history, request)),
+                0: bool(history.troubles(request.edge, request.sent - 5, request.received)),
                 404: bool(request.refused),
                 502: not request.refused,
                 503: bool(request.refused) and request.retry_after,
@@ -114,14 +107,3 @@ def nothing_leaks_to_apps(history: History) -> Findings:
     for line in history.all(Activity):
         if line.what in ("start", "request"):
             yield str(line) if line.leaks else None
-
-
-def _died_answering(history: History, request: Request) -> bool:
-    """Whether the app answered and then did no more, while its box or the bucket was under a fault that can kill it."""
-    lines = history.all(Activity)
-    for answer in (line for line in lines if line.request == request.id and line.what == "answer"):
-        faults = history.troubles(answer.box, answer.at, answer.at) + history.troubles(STORE, answer.at, answer.at)
-        ended = all(line.at < answer.at + KILLED_S for line in lines if line.run == answer.run)
-        if ended and any(fault.kind not in SPARING for fault in faults):
-            return True
-    return False

@@ -79,7 +79,6 @@ STALE = failed(125, "GET", 503, "stale-catalog")
 WITNESSED = beat(100.1, "box-0", short=1)
 UNSETTLED = replace(read(-190, "mail", "", 0), method="POST", status=502)
 CUT_OFF = replace(failed(100, "GET", 0), text="IncompleteRead(0 bytes read, 66 more expected)")
-LAST_ANSWER = Activity(100.1, "answer", "first", "shop", "box-0", 1, request=100)
 UNPREPARED = replace(SETUP, prepare=False)
 NO_START = (Fault("no-start", "mail", -378, -356), refused(read(-377, "mail", "", 0)))
 SEEN_AGAIN = Activity(-346.5, "request", "heir", "cart", "box-6", 4, request=sound.RETRIED.id)
@@ -154,6 +153,9 @@ BROKEN: Cases = {
     apps.sick_apps_are_cured: {
         "it hangs on": instead(sound.CURED, replace(sound.CURED, status=504)),
         "it still fails after 13 s": instead(SETUP, UNPREPARED, *NO_START, refused(read(-364, "mail", "", 0))),
+        "it first fails late, and still does 19 s after the fault": doctored(
+            NO_START[0], refused(read(-368, "mail", "", 0)), refused(read(-359, "mail", "", 0))
+        ),
         "also with --prepare": doctored(*NO_START, refused(read(-364, "mail", "", 0))),
     },
     apps.preparations_end_before_the_start: {
@@ -273,13 +275,7 @@ BROKEN: Cases = {
     routing.failures_are_explained: {
         "no reason": doctored(failed(105, "GET", 503)),
         "no reply from a healthy edge": doctored(failed(105, "GET", 0)),
-        "a reply is cut off, and no app died giving it": doctored(CUT_OFF),
-        "a reply is cut off, and its app runs on": doctored(CUT_OFF, LAST_ANSWER, replace(OLD_RUN, at=101)),
-        "a reply is cut off by a healthy box": doctored(CUT_OFF, replace(LAST_ANSWER, box="box-1")),
-        "a reply is cut off by a planned stop": doctored(
-            CUT_OFF, replace(LAST_ANSWER, box="box-1"), Fault("terminate", "box-1", 99, 102)
-        ),
-        "a dying box leaves a client hanging": doctored(replace(CUT_OFF, text="TimeoutError()"), LAST_ANSWER),
+        "a box dies in the middle of a reply": doctored(CUT_OFF),
         "an undocumented status": doctored(failed(105, "GET", 500)),
     },
     routing.apps_see_a_request_once: {
@@ -333,7 +329,6 @@ BROKEN: Cases = {
 }
 
 ALLOWED: Cases = {
-    routing.failures_are_explained: {"a box dies in the middle of a reply": doctored(CUT_OFF, LAST_ANSWER)},
     routing.requests_are_held_in_full: {
         "its edge is cut off": doctored(STALE, Fault("cut-bucket", "edge-0", 110, 130))
     },

@@ -245,6 +245,28 @@ class FramingTest {
     }
 
     @Test
+    void aShortReplyIsNotHeldBetweenItsHeadAndItsBody() throws IOException {
+        var pieces = new AtomicInteger();
+        chain.onBox = exchange -> {
+            exchange.observe(new Observer() {
+                @Override
+                public boolean replyMayLeave() {
+                    boolean leaseRuns = pieces.incrementAndGet() == 1;
+                    if (!leaseRuns) {
+                        exchange.eventLoop().execute(exchange::cutOff);
+                    }
+                    return leaseRuns;
+                }
+            });
+            exchange.forward(chain.app);
+        };
+        try (var client = chain.client().send(GET)) {
+            chain.serve("HTTP/1.1 200 OK\nContent-Length: 2\n\nok");
+            assertThat(client.read().body()).isEqualTo("ok");
+        }
+    }
+
+    @Test
     void anAppThatPromisesNothingIsNotLeftWithABodyThatItMayNotHaveRead() throws IOException {
         try (var client = chain.client().send("POST / HTTP/1.1\nHost: a\nContent-Length: 5\n\nGET /");
                 var app = chain.accept()) {

@@ -33,7 +33,7 @@ final class Reply {
     private final boolean headRequest;
     private boolean keepAlive;
     private @Nullable ArrayDeque<Object> held;
-    private @Nullable HttpResponse unwrittenHead;
+    private @Nullable HttpResponse waitingHead;
     private boolean begun;
     private boolean endsByClosing;
     private @Nullable WebSocketFrames frames;
@@ -47,8 +47,34 @@ final class Reply {
         keepAlive = HttpUtil.isKeepAlive(request);
     }
 
-    /** Takes ownership of a head, a piece of body, a whole response or a tunnel's bytes. */
+    /**
+     * Takes ownership of a head, a piece of body, a whole response or a tunnel's bytes. A final head waits for the next piece
+     * or flush, so that a short reply leaves whole or not at all, even as the lease ends.
+     */
     void send(Object piece) {
+        HttpResponse head = waitingHead;
+        if (head != null && piece instanceof LastHttpContent last) {
+            waitingHead = null;
+            offer(whole(head, last));
+        } else if (piece instanceof HttpResponse first
+                && first.status().code() >= 200
+                && !(piece instanceof LastHttpContent)) {
+            waitingHead = first;
+        } else {
+            offerHead();
+            offer(piece);
+        }
+    }
+
+    private void offerHead() {
+        HttpResponse head = waitingHead;
+        if (head != null) {
+            waitingHead = null;
+            offer(head);
+        }
+    }
+
+    private void offer(Object piece) {
         if (held == null && exchange.replyMayLeave()) {
             sendUnchecked(piece);
         } else if (exchange.isOpen()) {
@@ -69,6 +95,7 @@ final class Reply {
     }
 
     void dropHeld() {
+        waitingHead = null;
         if (held != null) {
             held.forEach(ReferenceCountUtil::release);
             held = null;
@@ -95,10 +122,10 @@ final class Reply {
         }
         boolean last = piece instanceof LastHttpContent;
         if (frames == null) {
-            write(piece);
+            inbound.write(piece);
         } else if (piece instanceof ByteBuf bytes) {
             frames.follow(bytes, goingAway);
-            write(bytes);
+            inbound.write(bytes);
         }
         if (last) {
             finish();
@@ -115,7 +142,7 @@ final class Reply {
         goingAway = true;
         if (frames.isBetweenFrames()) {
             if (frames.canClose()) {
-                write(WebSocketFrames.closeForClient());
+                inbound.write(WebSocketFrames.closeForClient());
             }
             exchange.closeAppsWebSocket();
             finish();
@@ -131,30 +158,9 @@ final class Reply {
         exchange.finished(keepAlive);
     }
 
-    /** A head waits for the next piece or flush, since a short reply in one piece is the cheaper write. */
-    private void write(Object piece) {
-        HttpResponse head = unwrittenHead;
-        if (head != null && piece instanceof LastHttpContent last) {
-            unwrittenHead = null;
-            inbound.write(whole(head, last));
-        } else if (piece instanceof HttpResponse first && !(piece instanceof LastHttpContent)) {
-            unwrittenHead = first;
-        } else {
-            writeHead();
-            inbound.write(piece);
-        }
-    }
-
     static FullHttpResponse whole(HttpResponse head, LastHttpContent last) {
         return new DefaultFullHttpResponse(
                 head.protocolVersion(), head.status(), last.content(), head.headers(), last.trailingHeaders());
-    }
-
-    private void writeHead() {
-        if (unwrittenHead != null) {
-            inbound.write(unwrittenHead);
-            unwrittenHead = null;
-        }
     }
 
     private void sendInterim(HttpResponse interim) {
@@ -201,7 +207,7 @@ final class Reply {
     }
 
     void flush() {
-        writeHead();
+        offerHead();
         inbound.flush();
     }
 
