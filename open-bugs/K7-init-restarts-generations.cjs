@@ -1,4 +1,4 @@
-// A fleet is stopped, its bucket is emptied, and `init` is run.
+// A fleet that was once recovered is stopped, its bucket is emptied, and `init` is run.
 // Right: `init` refuses, or the hostname is not served at a generation that it has had. CONTROL=1 runs `recover` instead.
 const { CONTROL, answer, reproduce, run, served, wipe } = require("./lib/recovery-helper.cjs");
 
@@ -12,6 +12,7 @@ reproduce(async (fleet) => {
     return generation;
   };
   await fleet.open([shop]);
+  await fleet.order("recover");
   const before = await serveOnce();
   await wipe(fleet);
   if ((await run(fleet, CONTROL ? ["recover", "--none-cut-off"] : ["init"])).code !== 0)

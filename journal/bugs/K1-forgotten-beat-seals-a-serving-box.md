@@ -20,7 +20,7 @@ after the seal. The forgotten beat may have stated 20 s.
 | Have each edge tell the box when it reads a roster without it | **Kept.** One message, `ToBox.Dropped`, on a link that was about to be closed. |
 
 **The fix.** The argument above is about the bucket, and an edge is a second path to the box. It reads the roster before it tells the heir to look, and the heir still has a read and a claim to make. That is a head start and
-no proof, so the assumption stays in the promises. The first script, which cut the box off from the bucket alone, failed on 0.4.0 and passed twice with the fix.
+no proof, so the assumption stays in the promises. The first script, which cut the box off from the bucket alone, failed without the fix and passed twice with it.
 `ForgottenBeatTest` fails without it. The models need no change: to them a box that stops early has crashed. 0.4.0's boxes skip the message.
 
 A wrong guess: that this would also stop a thawed machine at once (K6). The edge has given its link up long before the seal.

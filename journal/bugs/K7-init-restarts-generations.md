@@ -4,11 +4,21 @@
 
 **Cause.** An emptied bucket looks like a new one.
 
-**Fix, in part.** Boxes that see the loss write `rosters/choices` back, and `init` refuses a bucket that has either spare copy. It names `recover`.
+**Fix.** Boxes that see the loss write `rosters/choices` back, and `init` refuses a bucket that has either spare copy. It names `recover`.
 
-**Test.** `RecoveryTest.initRefusesABucketThatWasEmptiedUnderAFleet` fails on 0.4.0. The first case and its control pass.
+When no box sees it, the store's clock is the only memory left. So a slot's first generation is that clock when the slot was made, in seconds (`Binding.issued`).
 
-**Still open** when no box reaches the bucket between the loss and `init`. The fix left to try is for `init` to take its floor from the store's clock, as `recover` does. Its
-price is that the first generation has thirteen digits, in the README's first run and in every test that expects a small one. `open-bugs/K7-init-restarts-generations.cjs` shows it, and is expected to fail.
+| option | result |
+|---|---|
+| `init` writes a roster floor from the clock, as `recover` does | Not built. A running node takes any higher floor for a recovery, 0.4.0's too, and would follow into the empty cluster and answer 404, where it now refuses. |
+| Blanks are stored with that generation | Not built. A generation of 0 means "never claimed" in six places, and 0.4.0's heirs work out a blank's tag from its body. |
+| The first claim takes the clock in milliseconds | Not built. It would also clear the generations of a cluster that had been recovered. But `recover` takes milliseconds too, so after a step back of the clock it could start below a young slot. No step harms a fleet that was never recovered, and that promise stays. |
+| The first claim takes it in seconds | **Kept.** |
 
-**Cost.** None in a sound bucket.
+**What is left.** After a `recover`, generations are in milliseconds, and a later `init` starts below them. The third row shows why both cannot be had: each command would have to start above the other, knowing only a clock that may step.
+`open-bugs/K7-init-restarts-generations.cjs` shows it, and is expected to fail. It also takes a slot that has moved less than once a second over its life, and one that a 0.4.0 box claims first still starts at 1.
+
+**Tests.** `RecoveryTest.initRefusesABucketThatWasEmptiedUnderAFleet` fails on 0.4.0, and `DamageTest.generationsRiseThoughAnEmptiedBucketIsTakenForANewOne` without the clock. The first case and its control pass.
+Thirteen assertions on small generations now count from the first one.
+
+**Cost.** Generations have ten digits from the start, and outgrow a signed 32-bit number in 2038. They already did after any `recover`.

@@ -248,7 +248,7 @@ public record Binding(
         gone.putAll(due.purge());
         var failures = new TreeMap<>(failedOn);
         failures.keySet().removeAll(due.purge().keySet());
-        long next = Math.max(generation, Math.max(roster.floor(), due.floor())) + 1;
+        long next = Math.max(issued(), Math.max(roster.floor(), due.floor())) + 1;
         List<Owner> unconfirmed = Stream.concat(awaits.stream(), Stream.ofNullable(owner))
                 .filter(earlier -> !earlier.equals(heir) && !roster.knowsStopped(earlier))
                 .toList();
@@ -267,6 +267,14 @@ public record Binding(
                 new TreeMap<>(),
                 failures,
                 unconfirmed);
+    }
+
+    /**
+     * No earlier generation of this slot is higher. An emptied bucket looks like a new one, so a blank starts from the store's
+     * clock. In seconds, that stays below the floor of any later recovery, however the clock steps.
+     */
+    private long issued() {
+        return generation > 0 ? generation : since.epochMillis() / 1000;
     }
 
     Binding released(String newWrite, String why, StoreTime now, SortedMap<String, List<String>> failures) {

@@ -11,6 +11,7 @@ import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
+import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class DamageTest extends Incident {
 
         fleet.operator().recover(_ -> {});
         everythingIsServed();
-        assertThat(shop().generation()).isGreaterThan(2);
+        assertThat(shop().generation()).isGreaterThan(firstGeneration + 1);
     }
 
     @Test
@@ -53,6 +54,20 @@ class DamageTest extends Incident {
     }
 
     @Test
+    void generationsRiseThoughAnEmptiedBucketIsTakenForANewOne() {
+        open(3, 1);
+        fleet.boxes().forEach(Machine::powerOff);
+        fleet.edges().forEach(Machine::powerOff);
+        runFor(30);
+
+        fleet.store().table().restore(Map.of());
+        fleet.open();
+        runUntil(() -> fleet.boxes().stream().anyMatch(this::serves));
+
+        assertThat(shop().generation()).isGreaterThan(firstGeneration);
+    }
+
+    @Test
     void anEmptyDiskIsNotQuietlyFilledAgain() {
         open(5, 1);
 
@@ -64,7 +79,7 @@ class DamageTest extends Incident {
         runUntil(() -> !fleet.operator().isRecovering());
         complete(fleet.operator().add(List.of(new Assignment(SHOP, null)), false));
         everythingIsServed();
-        assertThat(shop().generation()).isGreaterThan(1);
+        assertThat(shop().generation()).isGreaterThan(firstGeneration);
     }
 
     @Test

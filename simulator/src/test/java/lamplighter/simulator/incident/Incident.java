@@ -49,6 +49,9 @@ abstract class Incident {
     BucketHistory history;
     Consumer<String> trace = System.getProperty("trace") == null ? null : System.out::println;
 
+    /** That of the shop, once the fleet is open. */
+    long firstGeneration;
+
     static Duration seconds(double seconds) {
         return Spans.ofSeconds(seconds);
     }
@@ -67,6 +70,7 @@ abstract class Incident {
         fleet.open();
         runFor(20);
         everythingIsServed();
+        firstGeneration = shop().generation();
     }
 
     /** An empty bucket, and no machine running yet. */

@@ -184,7 +184,7 @@ class LeaseCounterexamplesTest extends Incident {
 
         assertThat(count(Event.SEAL_LOST)).isPositive();
         assertThat(lifeOf(box).isSealed()).isFalse();
-        assertThat(shop().generation()).isEqualTo(1);
+        assertThat(shop().generation()).isEqualTo(firstGeneration);
     }
 
     @Test

@@ -106,7 +106,7 @@ class OwnershipCounterexamplesTest extends Incident {
 
         assertThat(count(Event.CLAIM_BLOCKED)).isPositive();
         assertThat(owner()).isSameAs(newcomer);
-        assertThat(shop().generation()).isEqualTo(2);
+        assertThat(shop().generation()).isEqualTo(firstGeneration + 1);
     }
 
     @Test
@@ -122,11 +122,11 @@ class OwnershipCounterexamplesTest extends Incident {
         fleet.operator().drain(allBut(box).getFirst().name()); // Now it is the heir again, and its release seems lost.
         runFor(20);
         assertThat(heir()).isSameAs(box);
-        assertThat(shop().generation()).isEqualTo(1);
+        assertThat(shop().generation()).isEqualTo(firstGeneration);
         assertThat(serves(box)).isFalse();
 
         runUntil(() -> serves(box));
-        assertThat(shop().generation()).isEqualTo(2);
+        assertThat(shop().generation()).isEqualTo(firstGeneration + 1);
     }
 
     @Test
@@ -161,7 +161,7 @@ class OwnershipCounterexamplesTest extends Incident {
 
         runUntilShopLeaves(giver);
         assertThat(owner()).isNotSameAs(successor);
-        assertThat(shop().generation()).isEqualTo(2);
+        assertThat(shop().generation()).isEqualTo(firstGeneration + 1);
     }
 
     @Test
@@ -194,7 +194,7 @@ class OwnershipCounterexamplesTest extends Incident {
         runUntil(() -> owner() == claimant);
 
         runUntilShopLeaves(claimant);
-        assertThat(shop().generation()).isEqualTo(3);
+        assertThat(shop().generation()).isEqualTo(firstGeneration + 2);
     }
 
     @Test
@@ -254,7 +254,7 @@ class OwnershipCounterexamplesTest extends Incident {
 
         assertThat(answers)
                 .noneMatch(answer ->
-                        answer instanceof Answer.Served served && served.route().generation() == 1);
+                        answer instanceof Answer.Served served && served.route().generation() == firstGeneration);
         runUntil(() -> history.binding(slot).order() == null);
         return answers;
     }

@@ -33,7 +33,7 @@ class PeerFailuresTest extends Incident {
         everythingIsServed();
 
         assertThat(count(Event.WRITE_RECOGNISED)).isGreaterThan(recognised);
-        assertThat(shop().generation()).isEqualTo(2);
+        assertThat(shop().generation()).isEqualTo(firstGeneration + 1);
     }
 
     @Test
@@ -63,7 +63,7 @@ class PeerFailuresTest extends Incident {
         runFor(30);
 
         assertThat(count(Event.LAPSED)).isZero();
-        assertThat(shop().generation()).isEqualTo(1);
+        assertThat(shop().generation()).isEqualTo(firstGeneration);
     }
 
     @Test
@@ -98,7 +98,7 @@ class PeerFailuresTest extends Incident {
         runFor(45); // The old owner's commit arrives.
 
         assertThat(shopsCount()).isZero();
-        assertThat(((Answer.Served) get()).route().generation()).isGreaterThan(1);
+        assertThat(((Answer.Served) get()).route().generation()).isGreaterThan(firstGeneration);
     }
 
     @Test
@@ -114,7 +114,7 @@ class PeerFailuresTest extends Incident {
 
         original.powerOff();
         runUntilShopLeaves(original);
-        assertThat(shop().generation()).isEqualTo(2);
+        assertThat(shop().generation()).isEqualTo(firstGeneration + 1);
     }
 
     @Test
