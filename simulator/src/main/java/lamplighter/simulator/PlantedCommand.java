@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import lamplighter.simulator.campaign.PlantedBug;
 import picocli.CommandLine.Command;
@@ -26,8 +25,6 @@ import picocli.CommandLine.Spec;
         description = "Breaks each rule in a copy of the protocol, and fails unless the right checker catches it.",
         footer = "%nExample: bin/simulate planted 07")
 final class PlantedCommand implements Callable<Integer> {
-    private static final String CLASS_PATH = System.getProperty("java.class.path");
-
     @Spec
     private CommandSpec spec;
 
@@ -67,19 +64,13 @@ final class PlantedCommand implements Callable<Integer> {
 
     /** Runs a campaign with the broken class ahead of the real one, until the checker speaks. */
     private Optional<String> hunt(PlantedBug bug, Path checkout, Path scratch) throws IOException {
-        Path source = scratch.resolve(Path.of(bug.file()).getFileName());
-        Files.writeString(source, bug.plantedIn(checkout));
-        PrintWriter err = spec.commandLine().getErr();
-        String[] options = {"-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString(), source.toString()};
-        if (ToolProvider.findFirst("javac").orElseThrow().run(err, err, options) != 0) {
-            throw new IOException(bug.name() + " does not compile");
-        }
+        bug.compile(checkout, scratch);
         Process campaign = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UseParallelGC",
                         "-XX:ActiveProcessorCount=" + threads,
                         "-cp",
-                        scratch + File.pathSeparator + CLASS_PATH,
+                        scratch + File.pathSeparator + System.getProperty("java.class.path"),
                         Simulate.class.getName(),
                         "campaign",
                         "1",

@@ -1,12 +1,15 @@
 package lamplighter.simulator.campaign;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,8 +40,21 @@ public record PlantedBug(String name, String file, String checker, String origin
         return bugs;
     }
 
+    /** Leaves the broken classes in that folder. */
+    public void compile(Path checkout, Path classes) throws IOException {
+        Path source = Files.writeString(classes.resolve(Path.of(file).getFileName()), plantedIn(checkout));
+        var messages = new StringWriter();
+        var out = new PrintWriter(messages);
+        String[] options = {
+            "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", classes.toString(), source.toString()
+        };
+        if (ToolProvider.findFirst("javac").orElseThrow().run(out, out, options) != 0) {
+            throw new IOException("simulator/planted/%s.txt does not compile: %s".formatted(name, messages));
+        }
+    }
+
     /** The file's source with the bug in it. White space need not match, so the formatter cannot uproot a bug. */
-    public String plantedIn(Path checkout) throws IOException {
+    private String plantedIn(Path checkout) throws IOException {
         String source = Files.readString(checkout.resolve(SOURCES).resolve(file));
         Matcher place = Pattern.compile(original.chars()
                         .filter(c -> !Character.isWhitespace(c))

@@ -11,8 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import lamplighter.protocol.Json;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.roster.Departure;
 import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.Checker;
@@ -29,6 +32,7 @@ import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.kernel.Counters;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.World;
+import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoreQuirk;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +90,13 @@ public final class Trial {
 
     private void run() {
         fleet.world().trace("SEED", fleet.spec()::toString);
-        fleet.open();
+        fleet.makeCluster();
+        fleet.importHostnames();
+        if (random.chance(0.1)) {
+            presetFormat1();
+        }
+        fleet.startBoxes();
+        fleet.startEdges();
         int hostnames = fleet.spec().hostnames() + HOSTNAMES_ADDED_LATER;
         var traffic = size == Size.SMALL
                 ? new Traffic(fleet, hostnames, random.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _) -> {})
@@ -100,6 +110,16 @@ public final class Trial {
         confirmTheDead();
         traffic.stop();
         new Recovers(fleet, history).within(LAST_CHECK);
+    }
+
+    /** The bucket of a release that kept no spare copies. Edges and commands raise its format. */
+    private void presetFormat1() {
+        ObjectTable table = fleet.store().table();
+        Cluster cluster = Json.decode(requireNonNull(table.peek(Cluster.KEY)).body(), Cluster.class)
+                .orElseThrow();
+        table.preset(Cluster.KEY, Json.encode(new Cluster(Cluster.OLDEST_FORMAT, cluster.id())));
+        table.preset(CatalogHead.COPY_KEY, null);
+        table.preset(RosterChoices.KEY, null);
     }
 
     /** The faults end by themselves. What they may leave is a fleet with no box that is allowed to serve. */

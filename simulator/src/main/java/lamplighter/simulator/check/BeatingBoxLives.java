@@ -27,7 +27,7 @@ final class BeatingBoxLives extends Checker {
 
     @Override
     public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
-        if (before == null || after == null || history.isDamaged()) {
+        if (before == null || after == null || history.harm().toBeats()) {
             return;
         }
         IncarnationHistory life = history.life(before.incarnation());

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Departure;
@@ -35,6 +36,7 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
     private final List<@Nullable Binding> bindings = new ArrayList<>();
     private final TrueCatalog catalog;
     private Roster roster = Roster.EMPTY;
+    private Harm harm = new Harm();
     private boolean damaged;
     private boolean rosterDamaged;
     private boolean recovering;
@@ -80,9 +82,13 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
         return binding.owner() == null ? null : life(binding.owner().incarnation());
     }
 
-    /** From any damage until {@code recover} has succeeded. What the bucket holds meanwhile proves nothing. */
+    /** From any damage until {@code recover} has succeeded. */
     public boolean isDamaged() {
         return damaged;
+    }
+
+    Harm harm() {
+        return harm;
     }
 
     /** Since when nothing has excused the fleet from serving; in the future while something does. */
@@ -96,7 +102,10 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
         if (done) {
             recoveredAt = fleet.world().now();
             damaged = false;
-            catalog.reread();
+            Harm mended = harm;
+            harm = new Harm();
+            catalog.reread(mended);
+            readers.forEach(reader -> reader.recovered(mended));
         }
     }
 
@@ -117,14 +126,13 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
             rosterWritten(fleet.decoder()
                     .decode(requireNonNull(after).body(), RosterHead.class)
                     .orElseThrow());
-        } else if (key.equals(CatalogHead.KEY) && !damaged) {
-            catalog.catchUp();
+        } else if (key.equals(CatalogHead.KEY) && !harm.toCatalog()) {
+            catalog.catchUp(writer);
         }
     }
 
     @Override
     public void damaged(String key, @Nullable StoredObject after) {
-        rosterDamaged |= key.equals(RosterHead.KEY);
         byte[] body = after == null ? new byte[0] : after.body();
         if (key.startsWith(Beat.PREFIX) && Beat.decode(body).isEmpty()) {
             beatLost(key);
@@ -132,9 +140,18 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
             damaged = true;
         }
         if (key.startsWith(Beat.PREFIX)) {
-            beats.compute(key, (_, _) -> Beat.decode(body).orElse(null));
+            if (beats.compute(key, (_, _) -> Beat.decode(body).orElse(null)) != null) {
+                harm.strikeBeats();
+            }
         } else if (key.startsWith(Binding.PREFIX)) {
+            harm.strikeSlot(slotOf(key));
             setBinding(slotOf(key), Binding.decode(slotOf(key), body).orElse(null));
+        } else if (key.equals(RosterHead.KEY)) {
+            harm.strikeRoster();
+            rosterDamaged = true;
+        } else if (key.equals(CatalogHead.KEY) || key.startsWith(PageRef.PREFIX)) {
+            harm.strikeCatalog();
+            catalog.damaged();
         }
         readers.forEach(reader -> reader.damaged(key));
     }
@@ -150,7 +167,10 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
         Stream.of(listed, lost == null ? null : life(lost.incarnation()))
                 .filter(Objects::nonNull)
                 .forEach(life -> life.loseBeat(fleet.world().now()));
-        damaged |= listed != null && listed.isSealed() && fleet.spec().quirks().contains(StoreQuirk.IF_MATCH_CREATES);
+        if (listed != null && listed.isSealed() && fleet.spec().quirks().contains(StoreQuirk.IF_MATCH_CREATES)) {
+            damaged = true;
+            harm.strikeBeats();
+        }
         readers.forEach(reader -> reader.beatLost(lost));
     }
 
@@ -161,7 +181,7 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
         } else if (before != null) {
             readers.forEach(reader -> reader.bindingDeleted(writer, before));
         } else if (after != null) {
-            readers.forEach(reader -> reader.bindingCreated(after));
+            readers.forEach(reader -> reader.bindingCreated(writer, after));
         }
         setBinding(slot, after);
     }

@@ -27,6 +27,7 @@ public abstract class Checker implements History, Observer {
     public static BucketHistory installAll(SimulatedFleet fleet, Consumer<Violation> missedDeadline) {
         var history = new BucketHistory(fleet);
         fleet.store().table().watch(history);
+        fleet.store().table().watch(new SpareCopiesKept(fleet, history));
         fleet.watch(history);
         List.of(
                         new OneServer(fleet, history),
@@ -56,10 +57,10 @@ public abstract class Checker implements History, Observer {
         return fleet.world().now();
     }
 
-    /** Whether an assumption has failed under this agent: the bucket is damaged, or the agent's clock stood still. */
-    final boolean isExcused(Agent agent) {
+    /** Whether the agent's clock has stood still, against what the promises assume. */
+    final boolean isDeceived(Agent agent) {
         IncarnationHistory life = history.life(agent.apps().incarnation());
-        return history.isDamaged() || (life != null && life.isDeceived());
+        return life != null && life.isDeceived();
     }
 
     final Violation broken(String detail) {

@@ -1,12 +1,15 @@
 package lamplighter.simulator.check;
 
+import static java.util.Objects.requireNonNull;
 import static lamplighter.simulator.fleet.ModelApps.countIn;
 
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.roster.Roster;
@@ -31,7 +34,9 @@ final class CommitsKept extends Checker {
     private final Set<Long> fenced = new HashSet<>();
     private final Set<String> doomed = new HashSet<>();
     private final Set<Integer> remade = new HashSet<>();
-    private long lastCountBeforeRecovery;
+
+    /** What each recovery mended, by a count that is above every commit before it. */
+    private final NavigableMap<Long, Harm> recoveries = new TreeMap<>();
 
     CommitsKept(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
@@ -51,7 +56,7 @@ final class CommitsKept extends Checker {
 
     /** Where a disk was lost and {@code If-Match} creates, an old commit can make its object again. */
     @Override
-    public void bindingCreated(Binding created) {
+    public void bindingCreated(Uplink writer, Binding created) {
         if (!created.states().isEmpty()) {
             remade.add(created.slot());
         }
@@ -60,12 +65,14 @@ final class CommitsKept extends Checker {
 
     @Override
     public void rosterWritten(Roster before, Roster after) {
-        if (history.isDamaged() || after.floor() != before.floor()) {
+        if (history.harm().toRoster() || after.floor() != before.floor()) {
             return;
         }
         for (int slot = before.slots(); slot < after.slots(); slot++) {
             Binding binding = history.binding(slot);
-            if (binding != null && !binding.states().isEmpty()) {
+            if (binding != null
+                    && !binding.states().isEmpty()
+                    && !history.harm().toSlot(slot)) {
                 throw broken("slot %d was opened with the state of %s"
                         .formatted(slot, binding.states().keySet()));
             }
@@ -74,7 +81,7 @@ final class CommitsKept extends Checker {
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        if (history.isDamaged() || clearsLeftover(after)) {
+        if (history.harm().toSlot(after.slot()) || clearsLeftover(after)) {
             return;
         }
         before.states().forEach((app, state) -> {
@@ -96,7 +103,7 @@ final class CommitsKept extends Checker {
 
     @Override
     public void committed(Tenure tenure, String app, long count, Tenure.Commit outcome) {
-        if (history.isDamaged() || count <= lastCountBeforeRecovery) {
+        if (isHarmedSince(count, tenure.slot())) {
             return;
         }
         if (outcome == Tenure.Commit.FENCED) {
@@ -108,7 +115,7 @@ final class CommitsKept extends Checker {
             if (newestLanded.getOrDefault(app, 0L) < count) {
                 throw broken("commit %d of %s was called saved, but never reached the bucket".formatted(count, app));
             }
-            if (!isOpen(tenure.slot())) {
+            if (!isOpen(tenure.slot()) && !history.harm().toRoster()) {
                 throw broken("commit %d of %s was called saved in slot %d, which is not open"
                         .formatted(count, app, tenure.slot()));
             }
@@ -122,7 +129,8 @@ final class CommitsKept extends Checker {
     @Override
     public void woke(Agent agent, Tenure tenure, String app, long count) {
         if (isCurrent(tenure)
-                && !history.isDamaged()
+                && !history.harm().toSlot(tenure.slot())
+                && !history.harm().toSlot(savedIn.getOrDefault(app, tenure.slot()))
                 && count < newestSaved.getOrDefault(app, 0L)
                 && !awaitsPurgeElsewhere(app, tenure.slot())) {
             throw broken("%s woke with commit %d, but %d was saved".formatted(app, count, newestSaved.get(app)));
@@ -134,17 +142,19 @@ final class CommitsKept extends Checker {
         TrueCatalog.Deletion deletion = history.catalog().deletionOf(route.app());
         Binding binding = history.binding(route.slot());
         long count = binding == null ? 0 : countIn(binding.states().get(route.app()));
-        if (route.catalog() > deletion.version() && count > 0 && count < deletion.count() && !isExcused(agent)) {
+        if (route.catalog() > deletion.version()
+                && count > 0
+                && count < deletion.count()
+                && !isDeceived(agent)
+                && !history.harm().toSlot(route.slot())) {
             throw broken(route.app() + " was deleted and added again, and inherits the old state");
         }
     }
 
     @Override
-    public void recovering(boolean done) {
-        if (done) {
-            newestSaved.clear();
-            lastCountBeforeRecovery = fleet.nextCount();
-        }
+    public void recovered(Harm mended) {
+        newestSaved.keySet().removeIf(app -> mended.toSlot(requireNonNull(savedIn.get(app))));
+        recoveries.put(fleet.nextCount(), mended);
     }
 
     @Override
@@ -155,7 +165,10 @@ final class CommitsKept extends Checker {
     /** Only on an operator's word, and never by an old order that finds a new app of the same name. */
     private boolean mayPurge(String app, long count, Binding after) {
         TrueCatalog.Deletion last = history.catalog().deletionOf(app);
-        return doomed.contains(app) && (count < last.count() || after.purged().getOrDefault(app, 0L) > last.version());
+        return doomed.contains(app)
+                && (history.harm().toCatalog()
+                        || count < last.count()
+                        || after.purged().getOrDefault(app, 0L) > last.version());
     }
 
     /** Once its tombstones are collected, the name of a deleted app can get a new slot before the old one is purged. */
@@ -171,6 +184,11 @@ final class CommitsKept extends Checker {
     /** An unopened slot's state may go only if the bucket had lost it, and a late write brought it back. */
     private boolean clearsLeftover(Binding after) {
         return !isOpen(after.slot()) && after.states().isEmpty() && remade.contains(after.slot());
+    }
+
+    private boolean isHarmedSince(long count, int slot) {
+        return history.harm().toSlot(slot)
+                || recoveries.tailMap(count).values().stream().anyMatch(harm -> harm.toSlot(slot));
     }
 
     private boolean isOpen(int slot) {

@@ -7,6 +7,7 @@ import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.Uplink;
 
 /**
@@ -14,7 +15,7 @@ import lamplighter.simulator.store.Uplink;
  * issued, even those that a damaged bucket forgot; and for each hostname as it is served, from whichever app.
  */
 final class GenerationsRise extends Checker {
-    private final Map<Integer, Long> highestIssued = new HashMap<>();
+    private final Map<Integer, Binding> lastClaims = new HashMap<>();
     private final Map<String, Decision.Forward> lastServed = new HashMap<>();
 
     GenerationsRise(SimulatedFleet fleet, BucketHistory history) {
@@ -34,20 +35,51 @@ final class GenerationsRise extends Checker {
         }
         Owner owner = after.owner();
         if (owner != null && (!owner.equals(before.owner()) || after.generation() != before.generation())) {
-            boolean ofThisEra =
-                    !history.isDamaged() && owner.admitted() > history.roster().floor();
-            long highest = ofThisEra ? highestIssued.getOrDefault(after.slot(), 0L) : before.generation();
-            if (after.generation() <= highest) {
-                throw broken("%s claimed slot %d at generation %d, but %d had been issued"
-                        .formatted(writer, after.slot(), after.generation(), highest));
-            }
-            highestIssued.merge(after.slot(), after.generation(), Math::max);
+            boolean ofThisEra = !history.harm().toSlot(after.slot())
+                    && owner.admitted() > history.roster().floor();
+            issue(writer, after, ofThisEra ? highestIssued(after.slot()) : before.generation());
         }
+    }
+
+    /** An object that was lost comes back with its last tenure, a later one, or, in a slot that is not open, none. */
+    @Override
+    public void bindingCreated(Uplink writer, Binding created) {
+        Binding last = lastClaims.get(created.slot());
+        boolean sameTenure = last != null
+                && created.generation() == last.generation()
+                && (created.owner() == null || created.owner().equals(last.owner()));
+        boolean late = fleet.spec().quirks().contains(StoreQuirk.IF_MATCH_CREATES)
+                && created.sequence() > 0
+                && (history.harm().toSlot(created.slot())
+                        || created.generation() <= history.roster().floor());
+        if (sameTenure || late || history.harm().toRoster()) {
+            return;
+        } else if (created.owner() != null) {
+            issue(writer, created, highestIssued(created.slot()));
+        } else if (created.slot() < history.roster().slots() && created.generation() < highestIssued(created.slot())) {
+            throw broken("%s made slot %d again at generation %d, but %d had been issued"
+                    .formatted(writer, created.slot(), created.generation(), highestIssued(created.slot())));
+        }
+    }
+
+    private void issue(Uplink writer, Binding claim, long highest) {
+        if (claim.generation() <= highest) {
+            throw broken("%s claimed slot %d at generation %d, but %d had been issued"
+                    .formatted(writer, claim.slot(), claim.generation(), highest));
+        }
+        lastClaims.merge(claim.slot(), claim, (last, next) -> next.generation() < last.generation() ? last : next);
+    }
+
+    private long highestIssued(int slot) {
+        Binding last = lastClaims.get(slot);
+        return last == null ? 0 : last.generation();
     }
 
     @Override
     public void admitted(Agent agent, Decision.Forward route) {
-        Decision.Forward last = isExcused(agent) ? null : lastServed.put(route.hostname(), route);
+        Harm harm = history.harm();
+        boolean excused = isDeceived(agent) || harm.toSlot(route.slot()) || harm.toCatalog() || harm.toBeats();
+        Decision.Forward last = excused ? null : lastServed.put(route.hostname(), route);
         if (last == null) {
             return;
         }

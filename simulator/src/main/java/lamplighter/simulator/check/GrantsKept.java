@@ -46,7 +46,7 @@ public final class GrantsKept extends Checker implements ObjectTable.Watcher {
             return;
         }
         CatalogHead head = Json.decode(after.body(), CatalogHead.class).orElseThrow();
-        if (history.isDamaged()) {
+        if (history.harm().toCatalog()) {
             version = 0;
         } else if (head.version() == version + 1) {
             judge(writer, history.catalog().rowsSince(version, head));

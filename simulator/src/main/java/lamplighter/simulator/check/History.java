@@ -14,7 +14,7 @@ public interface History {
     /** A beat was deleted or corrupted behind the protocol's back. */
     default void beatLost(@Nullable Beat lost) {}
 
-    default void bindingCreated(Binding created) {}
+    default void bindingCreated(Uplink writer, Binding created) {}
 
     default void bindingWritten(Uplink writer, Binding before, Binding after) {}
 
@@ -24,4 +24,7 @@ public interface History {
 
     /** An object was lost, corrupted or rolled back behind the protocol's back. */
     default void damaged(String key) {}
+
+    /** {@code recover} has succeeded. */
+    default void recovered(Harm mended) {}
 }

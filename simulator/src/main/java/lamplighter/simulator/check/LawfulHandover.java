@@ -18,17 +18,16 @@ final class LawfulHandover extends Checker {
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        if (history.isDamaged()) {
+        if (history.harm().toSlot(before.slot())) {
             return;
         }
         Owner from = before.owner();
         Owner to = after.owner();
         if (Objects.equals(from, to) && after.generation() == before.generation()) {
-            // A commit whose fate an operator's write has hidden is rightly written again, and a restart is answered.
             if (from != null
-                    && before.order() == null
-                    && before.restarts().isEmpty()
                     && isFrom(writer, from)
+                    && Objects.equals(before.order(), after.order())
+                    && before.restarts().equals(after.restarts())
                     && CommitsKept.sameStates(before, after)) {
                 throw broken("%s rewrote slot %d and changed nothing: a renewal".formatted(writer, before.slot()));
             }
@@ -38,7 +37,7 @@ final class LawfulHandover extends Checker {
             throw broken("%s made %s the owner of slot %d".formatted(writer, to.box(), before.slot()));
         }
         boolean byOwner = from != null && (to == null ? isFrom(writer, from) : to.equals(from));
-        if (from != null && !byOwner && isMember(from)) {
+        if (from != null && !byOwner && isMember(from) && !history.harm().toRoster()) {
             throw broken("%s took slot %d from %s/%s, which is in the roster and has not released it"
                     .formatted(writer, before.slot(), from.box(), from.incarnation()));
         }

@@ -9,6 +9,7 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ final class OneServer extends Checker {
 
     private void check(Agent agent) {
         Losses past = losses.get(agent);
-        if (past != null && !history.isDamaged()) {
+        if (past != null && !history.harm().toBeats()) {
             forbid(agent.apps().running(), past, "still runs an app of");
             forbid(agent.wouldServe(), past, "would still admit requests for");
         }
@@ -77,11 +78,27 @@ final class OneServer extends Checker {
         IncarnationHistory life = history.life(agent.apps().incarnation());
         boolean bound =
                 binding != null && history.ownerIn(binding) == life && binding.generation() == route.generation();
-        if (bound && !history.isDamaged()) {
+        if (history.harm().toSlot(route.slot()) || history.harm().toBeats()) {
+            forbidRivals(agent, route.slot());
+        } else if (bound) {
             forbidBesideUnconfirmed(life, route.slot());
-        } else if (!bound && !isExcused(agent) && !ridesOn(life, route.slot())) {
+        } else if (!isDeceived(agent) && !ridesOn(life, route.slot())) {
             throw broken("%s admitted a request for slot %d at generation %d, but the bucket has %s"
                     .formatted(life, route.slot(), route.generation(), binding));
+        }
+    }
+
+    /** A damaged bucket cannot say who owns the slot, but the boxes themselves show whether two would serve it. */
+    private void forbidRivals(Agent agent, int slot) {
+        for (BoxMachine box : fleet.boxes()) {
+            Agent other = box.agent();
+            if (other != agent
+                    && !isDeceived(agent)
+                    && !isDeceived(other)
+                    && other.wouldServe().stream().anyMatch(tenure -> tenure.slot() == slot)) {
+                throw broken(
+                        "%s admitted a request for slot %d, and so would %s".formatted(agent.machine(), slot, box));
+            }
         }
     }
 
@@ -106,6 +123,7 @@ final class OneServer extends Checker {
             int slot = tenure.slot();
             if (slot < past.lives.length
                     && tenure.generation() <= past.generations[slot]
+                    && !history.harm().toSlot(slot)
                     && !ridesOn(past.lives[slot], slot)
                     && !past.lives[slot].isDeceived()) {
                 throw broken("%s %s slot %d at generation %d, which it no longer holds"

@@ -47,13 +47,13 @@ final class OnlySealedLeave extends Checker {
                 leaves(member, afresh);
             }
         }
-        if (!history.isDamaged()) {
+        if (!history.harm().toMembership()) {
             before.unconfirmed().forEach(gone -> checkStopped(history.life(gone.incarnation())));
         }
         for (Member member : after.members()) {
             if (member.admitted() > before.epoch()
                     && left.remove(member.incarnation())
-                    && !history.isDamaged()
+                    && !history.harm().toMembership()
                     && !forgotten.contains(member.incarnation())) {
                 throw broken("%s/%s is back in the roster".formatted(member.box(), member.incarnation()));
             }
@@ -63,7 +63,7 @@ final class OnlySealedLeave extends Checker {
     @Override
     public void stepped(Agent agent) {
         String incarnation = agent.apps().incarnation();
-        if (left.contains(incarnation) && !history.isDamaged()) {
+        if (left.contains(incarnation) && !history.harm().toMembership()) {
             checkStopped(history.life(incarnation));
         }
     }
@@ -71,13 +71,16 @@ final class OnlySealedLeave extends Checker {
     private void leaves(Member member, boolean afresh) {
         IncarnationHistory life = history.life(member.incarnation());
         left.add(member.incarnation());
-        if (history.isDamaged()) {
+        if (history.harm().toMembership()) {
             forgotten.add(member.incarnation());
         }
-        if (!history.isDamaged() && life != null && !life.isSealed() && !beatless.contains(member.incarnation())) {
+        if (!history.harm().toMembership()
+                && life != null
+                && !life.isSealed()
+                && !beatless.contains(member.incarnation())) {
             throw broken(life + " left the roster unsealed");
         }
-        if (afresh || !history.isDamaged()) {
+        if (afresh || !history.harm().toMembership()) {
             checkStopped(life);
         }
     }

@@ -35,7 +35,7 @@ final class RightBox extends Checker {
 
     /** Where {@code If-Match} creates a missing key, so can a first claim. */
     @Override
-    public void bindingCreated(Binding binding) {
+    public void bindingCreated(Uplink writer, Binding binding) {
         if (binding.owner() != null) {
             claims.put(
                     new Claim(binding.slot(), binding.generation()),
@@ -45,9 +45,6 @@ final class RightBox extends Checker {
 
     @Override
     public void forwarded(EdgeMachine edge, Decision.Forward route) {
-        if (history.isDamaged()) {
-            return;
-        }
         IncarnationHistory life = history.life(route.owner().incarnation());
         if (life == null || !life.incarnation().equals(claims.get(new Claim(route.slot(), route.generation())))) {
             throw broken("%s forwarded %s to %s, which never held slot %d at generation %d"
@@ -57,6 +54,7 @@ final class RightBox extends Checker {
                 && now() > life.statedUntil()
                 && !life.isUnconfirmed()
                 && !life.isDeceived()
+                && !history.harm().toBeats()
                 && !edge.clockStoodSince(life.bornAt())) {
             throw broken("%s forwarded %s to %s, whose lease is over".formatted(edge, route.hostname(), life));
         }
@@ -67,7 +65,12 @@ final class RightBox extends Checker {
         Row row = history.catalog().row(route.hostname());
         String over = row == null || row.isLive() ? null : Hostname.wildcardOver(route.hostname());
         Row wildcard = over == null ? null : history.catalog().row(over);
-        if (row != null && !leadsTo(row, route) && !leadsTo(wildcard, route) && !isExcused(agent)) {
+        if (row != null
+                && !leadsTo(row, route)
+                && !leadsTo(wildcard, route)
+                && !isDeceived(agent)
+                && !history.harm().toCatalog()
+                && !history.harm().toSlot(route.slot())) {
             throw broken("%s gave a request for %s to %s, but the catalog has %s"
                     .formatted(agent.machine(), route.hostname(), route.app(), row));
         }

@@ -29,7 +29,10 @@ final class SealedMeansStopped extends Checker {
     }
 
     private void check(IncarnationHistory life) {
-        if (life.agent().isServingAs(life.incarnation()) && !life.isUnconfirmed() && !isExcused(life.agent())) {
+        if (life.agent().isServingAs(life.incarnation())
+                && !life.isUnconfirmed()
+                && !life.isDeceived()
+                && !history.harm().toBeats()) {
             throw broken(life + " is sealed, but would admit a request or is running an app");
         }
     }

@@ -6,15 +6,20 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Page;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.simulator.fleet.HostCommand;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.ObjectTable;
+import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as the bucket holds it at this instant. */
@@ -26,6 +31,7 @@ public final class TrueCatalog {
     private final Map<String, Row> rows = new HashMap<>();
     private final Map<String, Deletion> deletions = new HashMap<>();
     private final Set<Row> deletedRows = new TreeSet<>(Row.BY_KEY);
+    private IntPredicate restoredSlots = _ -> false;
     private long version;
 
     TrueCatalog(SimulatedFleet fleet) {
@@ -46,20 +52,45 @@ public final class TrueCatalog {
         return deletions.getOrDefault(app, new Deletion(Long.MAX_VALUE, Long.MAX_VALUE));
     }
 
-    /** A recovery writes every row anew, and whatever the damage left of earlier deletions is unknown. */
-    void reread() {
+    /** A deletion stands if the head that is left is no older. */
+    void damaged() {
+        ObjectTable table = fleet.store().table();
+        long left = Optional.ofNullable(table.peek(CatalogHead.KEY))
+                .flatMap(stored -> Json.decode(stored.body(), CatalogHead.class))
+                .map(CatalogHead::version)
+                .orElse(0L);
+        deletions.values().removeIf(deletion -> deletion.version() > left);
+    }
+
+    /** A recovery writes every row anew, and that deletes nothing. */
+    void reread(Harm mended) {
+        var standing = new HashMap<>(deletions);
         rows.clear();
         deletedRows.clear();
         version = 0;
-        catchUp();
+        advance();
         deletions.clear();
+        deletions.putAll(standing);
+        restoredSlots = restoredSlots.or(mended::toSlot);
     }
 
-    void catchUp() {
+    /** State that a restore brought back goes to whoever asks for its app by name. */
+    void catchUp(Uplink writer) {
+        HostCommand command = fleet.operator().hostCommandOn(writer);
+        for (Row row : advance()) {
+            if (command != null && command.names(row.app()) && restoredSlots.test(row.slot())) {
+                deletions.remove(row.app());
+            }
+        }
+    }
+
+    private List<Row> advance() {
         CatalogHead head =
                 Json.decode(bodyOf(CatalogHead.KEY), CatalogHead.class).orElseThrow();
-        rowsSince(version, head).forEach(this::takeIn);
+        List<Row> changed = rowsSince(version, head);
+        changed.forEach(this::takeIn);
         version = head.version();
+        return changed;
     }
 
     /** The rows that were written after that version. Of two with one key, the later comes last. */

@@ -2,6 +2,7 @@ package lamplighter.simulator.fault;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,8 @@ public enum Damage implements Fault {
     OLD_DISK,
     /** The same while every box is stopped. Some lose their {@code --data}, and edges may not write the roster. */
     OLD_DISK_UNDER_NEW_BOXES,
+    /** It is restored from a copy of the running fleet, during which an app was deleted. New customers then want its name. */
+    MIXED_BACKUP,
     /** One slot forgets its last writes. An operator may then write on top of it, or its owner be told to stop. */
     BINDING_GOES_BACK,
     /** The same for the very next commit, so that one write of an operator's makes up the number. */
@@ -65,6 +68,18 @@ public enum Damage implements Fault {
             case OLD_DISK_UNDER_NEW_BOXES -> {
                 Map<String, StoredObject> backup = table.backup();
                 schedule.later(schedule.faultLength(0.5, 60), () -> restoreUnderNewBoxes(schedule, backup));
+            }
+            case MIXED_BACKUP -> {
+                Map<String, StoredObject> older = table.backup();
+                String hostname = OperatorAct.contested(schedule);
+                Runnable newCustomer =
+                        () -> schedule.fleet.operator().add(List.of(new Assignment(hostname, null)), false);
+                schedule.fleet.operator().deleteApp(hostname).then(_ -> {
+                    for (int i = 0; i < 6; i++) {
+                        schedule.during(schedule.random.seconds(1, 150), newCustomer);
+                    }
+                });
+                schedule.later(schedule.faultLength(0.5, 20), () -> restore(schedule, mix(schedule, older)));
             }
             case BINDING_GOES_BACK -> {
                 List<Row> rows = schedule.history.catalog().liveRows();
@@ -133,6 +148,15 @@ public enum Damage implements Fault {
         schedule.fleet.store().goAway(schedule.faultLength(0.05, 20), false);
         schedule.fleet.store().table().restore(backup);
         recoverLater(schedule);
+    }
+
+    /** The bucket as it is, but for the keys before the catalog's, or those from there on, which were copied earlier. */
+    private static Map<String, StoredObject> mix(FaultSchedule schedule, Map<String, StoredObject> older) {
+        Map<String, StoredObject> newer = schedule.fleet.store().table().backup();
+        boolean ascending = schedule.random.nextBoolean();
+        var mixed = new HashMap<>(new TreeMap<>(ascending ? older : newer).headMap("catalog/"));
+        mixed.putAll(new TreeMap<>(ascending ? newer : older).tailMap("catalog/"));
+        return mixed;
     }
 
     private static void restoreUnderNewBoxes(FaultSchedule schedule, Map<String, StoredObject> backup) {

@@ -41,6 +41,8 @@ public enum OperatorAct implements Fault {
     STALL_AND_REPEAT,
     /** A control plane makes sure that a hostname exists while that moves, and after its app has changed its domain. */
     ADD_WITHOUT_APP,
+    /** {@code cluster upgrade}, which has work to do if the run began with format 1. */
+    UPGRADE_FORMAT,
     /** On a bucket that has no damage. */
     NEEDLESS_RECOVER;
 
@@ -173,6 +175,7 @@ public enum OperatorAct implements Fault {
                             () -> operator.add(List.of(new Assignment(hostname, null)), false));
                 }
             }
+            case UPGRADE_FORMAT -> meddle(schedule, operator.upgrade());
             case NEEDLESS_RECOVER -> operator.recover(command -> meddle(schedule, command));
         }
     }
@@ -219,7 +222,7 @@ public enum OperatorAct implements Fault {
         meddle(schedule, schedule.fleet.operator().add(List.of(new Assignment(hostname, app)), true));
     }
 
-    private static String contested(FaultSchedule schedule) {
+    static String contested(FaultSchedule schedule) {
         return SimulatedFleet.hostname(schedule.random.nextInt(CONTESTED));
     }
 }

@@ -1,6 +1,6 @@
 package lamplighter.simulator.fleet;
 
-import java.util.Set;
+import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.Bucket;
@@ -10,6 +10,7 @@ import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.ListResult;
 import lamplighter.protocol.bucket.PutResult;
 import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class HostCommand {
     private final World world;
     private final String line;
-    private final Set<String> withoutApp;
+    private final List<Assignment> assignments;
     private long firstPutAt = Long.MAX_VALUE;
 
-    HostCommand(World world, String line, Set<String> withoutApp) {
+    HostCommand(World world, String line, List<Assignment> assignments) {
         this.world = world;
         this.line = line;
-        this.withoutApp = withoutApp;
+        this.assignments = assignments;
     }
 
     /** When it sent its first write. By then it had read the catalog. */
@@ -33,7 +34,12 @@ public final class HostCommand {
 
     /** Whether it was told to add the hostname, and was given no app for it. */
     public boolean namesNoAppFor(String hostname) {
-        return withoutApp.contains(hostname);
+        return assignments.contains(new Assignment(hostname, null));
+    }
+
+    /** Whether it was told to give a hostname to that app. */
+    public boolean names(String app) {
+        return assignments.stream().anyMatch(one -> app.equals(one.app()));
     }
 
     Context watching(Context context) {

@@ -4,13 +4,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.Progress;
@@ -19,6 +17,7 @@ import lamplighter.protocol.operator.apps.AppRestart;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
@@ -45,10 +44,7 @@ public final class Operator {
         String what = assignments.size() > 3 ? assignments.size() + " hostnames" : assignments.toString();
         return changeHosts(
                 "hosts add " + what + (replace ? " --replace" : ""),
-                assignments.stream()
-                        .filter(one -> one.app() == null)
-                        .map(Assignment::hostname)
-                        .collect(Collectors.toSet()),
+                assignments,
                 hosts -> hosts.add(assignments, replace, Progress.NONE));
     }
 
@@ -76,6 +72,10 @@ public final class Operator {
 
     public Command set(String setting, UnaryOperator<Settings> change) {
         return run("cluster set " + setting, context -> ClusterSettings.set(context, change));
+    }
+
+    public Command upgrade() {
+        return run("cluster upgrade", context -> FormatUpgrade.now(context, false));
     }
 
     public Command drain(String box) {
@@ -155,12 +155,12 @@ public final class Operator {
     }
 
     private Command changeHosts(String line, Function<HostChanges, CompletableFuture<?>> change) {
-        return changeHosts(line, Set.of(), change);
+        return changeHosts(line, List.of(), change);
     }
 
     private Command changeHosts(
-            String line, Set<String> withoutApp, Function<HostChanges, CompletableFuture<?>> change) {
-        var known = new HostCommand(fleet.world(), line, withoutApp);
+            String line, List<Assignment> assignments, Function<HostChanges, CompletableFuture<?>> change) {
+        var known = new HostCommand(fleet.world(), line, assignments);
         Command command = run(line, context -> {
             var hosts = new HostChanges(known.watching(context));
             return change.apply(hosts).thenCompose(_ -> hosts.tidied());

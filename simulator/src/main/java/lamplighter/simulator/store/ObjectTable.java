@@ -123,6 +123,11 @@ public final class ObjectTable {
         damage(key, earlier);
     }
 
+    /** Makes the object what an older release would have left, before any node has seen it. That is no damage. */
+    public void preset(String key, byte @Nullable [] body) {
+        set(key, body == null ? null : StoredObject.of(body, stamp(), shows(StoreQuirk.OPAQUE_TAGS)));
+    }
+
     public void lose(String key) {
         damage(key, null);
     }
