@@ -16,7 +16,7 @@ class CampaignTest {
     void theFirstSeedsKeepEveryPromiseAndMeetEveryFault() {
         var campaign = new Campaign(Trial.Size.SMALL);
 
-        campaign.run(1, 200, Runtime.getRuntime().availableProcessors(), 5, _ -> {});
+        campaign.run(1, 400, Runtime.getRuntime().availableProcessors(), 5, _ -> {});
 
         assertThat(campaign.failures().stream().map(campaign::explain)).isEmpty();
         assertThat(campaign.neverReached()).noneMatch(Fault.class::isInstance);
