@@ -60,13 +60,14 @@ class HeldRequestsTest {
         cluster.add(TestCluster.numbered("a", 400));
         cluster.add("*.w.test", "wild");
         cluster.startBoxes("a");
+        long first = binding(0).generation();
         var file = new ArrayList<>(List.of(new Assignment("shop.w.test", null)));
         IntStream.range(0, 400).forEach(n -> file.add(new Assignment("www" + n + ".test", "a" + n + ".example")));
 
         cluster.add(file);
         cluster.settle();
 
-        assertThat(IntStream.range(0, 400).mapToObj(this::binding)).allMatch(binding -> binding.generation() == 1);
+        assertThat(IntStream.range(0, 400).mapToObj(this::binding)).allMatch(binding -> binding.generation() == first);
     }
 
     @Test

@@ -87,9 +87,10 @@ class TombstoneCollectorTest {
         Stream.of(1, 2, 99).forEach(n -> cluster.add("alias" + n + ".example", "a" + n + ".example"));
         cluster.startBoxes("a");
         cluster.remove("a1.example", "a99.example");
+        long first = generationOf(0);
         TestWorld.Machine operator = cluster.world.machine("interrupted");
         var _ = new HostChanges(operator.context()).collect(1, Progress.NONE);
-        cluster.world.runUntil(() -> generationOf(0) > 1000);
+        cluster.world.runUntil(() -> generationOf(0) >= first + 1000);
         operator.kill();
         long once = generationOf(0);
         cluster.remove("a2.example");
