@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ public final class Page {
     private static final int MAX_BYTES = 1 << 30;
 
     private static final int BUFFER_BYTES = 16 << 10;
+    private static final int MAX_KEY_BYTES = 128;
 
     private final PageRef ref;
     private final String text;
@@ -91,6 +93,18 @@ public final class Page {
             return new Page(ref, text, body.length);
         } catch (IOException | IndexOutOfBoundsException e) {
             throw new CatalogDamage(ref.key() + " is corrupt: " + e.getMessage());
+        }
+    }
+
+    /** The page that a body says it is, if any. Only its first line is read. */
+    public static Optional<PageRef> refIn(byte[] body) {
+        try (var gzip = new GZIPInputStream(new ByteArrayInputStream(body))) {
+            return new String(gzip.readNBytes(MAX_KEY_BYTES), ISO_8859_1)
+                    .lines()
+                    .findFirst()
+                    .flatMap(PageRef::ofKey);
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 

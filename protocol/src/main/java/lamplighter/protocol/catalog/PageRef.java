@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  */
 public record PageRef(int number, long version, String id) {
     public static final String PREFIX = "catalog/pages/";
+    public static final String SPARE_PREFIX = "catalog/spare/";
 
     /** Pages in each of the two families. */
     static final int FAMILY = 256;
@@ -42,9 +43,23 @@ public record PageRef(int number, long version, String id) {
         return IntStream.range(0, FAMILY);
     }
 
+    /** So do these. */
+    public static IntStream slotPages() {
+        return IntStream.range(FAMILY, 2 * FAMILY);
+    }
+
+    /** Where the newest version of that slot page is kept a second time. */
+    public static String spareKey(int number) {
+        return SPARE_PREFIX + number;
+    }
+
     /** Empty if the key is not a page's. */
     public static Optional<PageRef> ofKey(String key) {
         return key.startsWith(PREFIX) ? named(key.substring(PREFIX.length())) : Optional.empty();
+    }
+
+    public boolean isBySlot() {
+        return number >= FAMILY;
     }
 
     public String key() {

@@ -276,6 +276,10 @@ final class Addition {
                                     + " or run 'lamplighter apps delete %s' to start afresh")
                             .formatted(app, app);
         }
+        if (assignment.app() == null && draft.exists(LostApps.NAME)) {
+            return "app %s may have been a former customer's, since a recovery lost part of the catalog; %s"
+                    .formatted(app, LostApps.ADVICE);
+        }
         return draft.isSplit(app) ? SplitApp.complaint(app) : null;
     }
 }

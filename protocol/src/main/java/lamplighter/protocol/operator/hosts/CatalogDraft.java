@@ -119,6 +119,9 @@ final class CatalogDraft {
     static void include(Set<String> names, Assignment assignment) {
         include(names, assignment.hostname());
         names.add(assignment.appOrDefault());
+        if (assignment.app() == null) {
+            names.add(LostApps.NAME);
+        }
         if (Hostname.isWildcard(assignment.hostname())) {
             names.add(beneath(assignment.hostname()));
         }

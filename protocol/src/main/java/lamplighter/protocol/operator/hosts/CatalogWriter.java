@@ -62,6 +62,8 @@ final class CatalogWriter {
     private final Map<Integer, Long> raised = new HashMap<>();
 
     private Session session;
+    private SparePages spares;
+    private CompletableFuture<?> sparesSaved = Futures.done();
     private List<Job<?>> waiting = new ArrayList<>();
     private boolean committing;
     private @Nullable CatalogHead written;
@@ -147,6 +149,7 @@ final class CatalogWriter {
         outer = context;
         sweeper = new PageSweeper(context);
         session = new Session(context);
+        spares = new SparePages(session);
     }
 
     /**
@@ -180,9 +183,9 @@ final class CatalogWriter {
         return reached;
     }
 
-    /** Completes once the pages that commits so far have replaced are deleted, or given up on. */
+    /** Completes once the pages that commits so far wrote have spares and those they replaced are deleted, or given up on. */
     CompletableFuture<Void> tidied() {
-        return sweeper.idle();
+        return sparesSaved.thenCompose(_ -> sweeper.idle());
     }
 
     private void commitWaiting() {
@@ -198,6 +201,7 @@ final class CatalogWriter {
                 jobs, names, (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
         if (session.isOver()) {
             session = new Session(outer);
+            spares = new SparePages(session);
             written = null;
             raised.clear();
         }
@@ -207,6 +211,9 @@ final class CatalogWriter {
         }
         var committed = current.run(_ -> attempt(batch, 0, "", null).thenApply(head -> {
             reached = head.version();
+            if (!rehearses) {
+                saveSpares(head, Map.of());
+            }
             return head;
         }));
         // Even if nothing changed: the edit may repeat one that was interrupted between the head and its copy.
@@ -303,18 +310,23 @@ final class CatalogWriter {
 
     private CompletableFuture<CatalogHead> commit(
             Batch batch, int losses, Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
-        return new Commit(session, batch.progress())
-                .write(base, revision, slotsReady)
-                .thenCompose(landed -> {
-                    if (landed) {
-                        written = revision.head();
-                        writtenAt = outer.now();
-                    }
-                    if (!revision.folded().isEmpty()) {
-                        var _ = sweeper.sweepSoon();
-                    }
-                    return landed ? completedFuture(revision.head()) : attempt(batch, losses + 1, "", base);
-                });
+        var commit = new Commit(session, batch.progress());
+        return commit.write(base, revision, slotsReady).thenCompose(landed -> {
+            if (landed) {
+                written = revision.head();
+                writtenAt = outer.now();
+                saveSpares(revision.head(), commit.slotPages());
+            }
+            if (!revision.folded().isEmpty()) {
+                var _ = sweeper.sweepSoon();
+            }
+            return landed ? completedFuture(revision.head()) : attempt(batch, losses + 1, "", base);
+        });
+    }
+
+    /** No answer waits for this: until a spare is written, a backup finds its rows in the page itself. */
+    private void saveSpares(CatalogHead landed, Map<Integer, byte[]> slotPages) {
+        sparesSaved = session.run(_ -> spares.save(landed, slotPages)).handle((_, _) -> true);
     }
 
     /** Generous, and more so after each loss: a reservation ends with its commit, and runs out only if that is late. */

@@ -2,7 +2,9 @@ package lamplighter.protocol.operator.hosts;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
@@ -19,7 +21,20 @@ import lamplighter.protocol.operator.Session;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one revision of the catalog: its pages first, and then the head that makes them count. */
-public record Commit(Session session, Progress progress) {
+public final class Commit {
+    private final Session session;
+    private final Progress progress;
+    private final Map<Integer, byte[]> slotPages = new TreeMap<>();
+
+    public Commit(Session session, Progress progress) {
+        this.session = session;
+        this.progress = progress;
+    }
+
+    /** The bodies of those that it has written, by number, for {@link SparePages}. */
+    public Map<Integer, byte[]> slotPages() {
+        return slotPages;
+    }
 
     /**
      * Whether the revision landed. See {@link #writeHead}.
@@ -37,11 +52,13 @@ public record Commit(Session session, Progress progress) {
     }
 
     public CompletableFuture<Void> writePages(Catalog base, Revision revision) {
-        return session.eachPage(
-                revision.folded(),
-                "Writing the catalog",
-                progress,
-                page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base))));
+        return session.eachPage(revision.folded(), "Writing the catalog", progress, page -> {
+            byte[] body = revision.body(page, base);
+            if (page.isBySlot()) {
+                slotPages.put(page.number(), body);
+            }
+            return Futures.write(session.context(), new Write(page.key(), null, body));
+        });
     }
 
     /** Fails if nobody can tell any more whether it landed: to go on as if it had not would do the change twice. */

@@ -96,6 +96,11 @@ public final class HostChanges {
         return new AppDeletion(context, writer, app, new FirstRead(awaited)).run();
     }
 
+    /** The operator's word that lost apps' names may be given out. Completes with whether any waited for it. */
+    public CompletableFuture<Boolean> confirmLostApps() {
+        return LostApps.confirm(writer, new FirstRead(awaited));
+    }
+
     /** Lets new apps spread over more slots. Existing apps stay where they are. */
     public CompletableFuture<Integer> raiseSlotLimit(int limit) {
         return writer.edit(List.of(), Progress.NONE, draft -> {
@@ -123,7 +128,7 @@ public final class HostChanges {
         return writer.version();
     }
 
-    /** Completes once replaced pages are deleted. A process that is about to exit should wait for this. */
+    /** Completes once new pages have spares, and replaced ones are deleted. A process that is about to exit should wait for this. */
     public CompletableFuture<Void> tidied() {
         return writer.tidied();
     }

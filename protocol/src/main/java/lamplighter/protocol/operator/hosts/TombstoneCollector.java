@@ -200,7 +200,9 @@ final class TombstoneCollector {
 
     private static long tombstones(Catalog catalog) {
         return catalog.rows()
-                .filter(row -> !row.isLive() && !GenerationFloor.isStoredIn(row))
+                .filter(row -> !row.isLive()
+                        && !GenerationFloor.isStoredIn(row)
+                        && !row.app().equals(LostApps.NAME))
                 .count();
     }
 

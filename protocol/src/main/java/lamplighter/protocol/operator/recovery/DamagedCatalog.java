@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.recovery;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,34 +8,42 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.calls.Fanout;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.CatalogDamage;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.catalog.Page;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.hosts.LostApps;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whatever can still be read of the catalog. Every row is in a name page and in a slot page, so one lost page loses
- * nothing. Nor does a lost head, since its spare copy has every change that was confirmed. Without either, all pages
+ * nothing, and each slot page has a spare, for a backup that has missed both. Nor does a lost head lose anything,
+ * since its spare copy has every change that was confirmed. Without either, all pages
  * in the bucket are merged, and the changes that were only in the head's log are gone.
  */
 final class DamagedCatalog {
     private final Map<Key, Row> newest = new LinkedHashMap<>();
 
-    /** The numbers of the pages that are missing or corrupt. */
-    private final SortedSet<Integer> unreadable = new TreeSet<>();
+    /** By number: the head's pages that are missing or corrupt, and have no spare that is as new. */
+    private final Map<Integer, PageRef> unreadable = new HashMap<>();
+
+    /** By number: the newest version of a page that was found by a listing. */
+    private final Map<Integer, Long> listed = new HashMap<>();
 
     private final @Nullable CatalogHead head;
     private final @Nullable ETag tag;
@@ -62,11 +68,7 @@ final class DamagedCatalog {
         Context context = session.context();
         return Futures.object(context, CatalogHead.KEY)
                 .thenCombine(session.headCopy().read(), DamagedCatalog::new)
-                .thenCompose(catalog -> catalog.read(
-                                session, progress, catalog.head == null ? List.of() : catalog.head.pages())
-                        .thenCompose(_ -> catalog.otherPages(context))
-                        .thenCompose(pages -> catalog.read(session, progress, pages))
-                        .thenApply(_ -> catalog));
+                .thenCompose(catalog -> catalog.readPages(session, progress).thenApply(_ -> catalog));
     }
 
     /** Of the head's object, even a corrupt one. */
@@ -128,53 +130,95 @@ final class DamagedCatalog {
                     + " import your list again, with its app column, and check for removed hostnames that are back");
         }
         if (!lacksRows()) {
-            return List.of();
+            return newest.values().stream().anyMatch(row -> row.version() > head.version())
+                    ? List.of(
+                            "hostnames were changed while the backup was made, and only some of those changes are in it:"
+                                    + " import your list again, with its app column")
+                    : List.of();
         }
         long lost =
                 head.hostnames() - newest.values().stream().filter(Row::isLive).count();
         return List.of((lost > 0 ? lost + " hostnames were" : "some hostnames may have been")
                 + " lost with their pages: import your list again, with its app column, and check for removed hostnames"
-                + " that are back. An app with no hostname and no committed state may be forgotten, and its name given to"
-                + " a new customer");
+                + " that are back. An app with no hostname and no committed state may be forgotten, so no default app is"
+                + " given out: " + LostApps.ADVICE);
     }
 
     /** Each family of pages has every row. */
     private boolean lacksRows() {
-        int firstSlotPage = PageRef.ofSlot(0);
-        return !unreadable.headSet(firstSlotPage).isEmpty()
-                && !unreadable.tailSet(firstSlotPage).isEmpty();
+        return unreadable.values().stream().anyMatch(PageRef::isBySlot)
+                && !unreadable.values().stream().allMatch(PageRef::isBySlot);
     }
 
-    /**
-     * A backup of a running fleet may have older versions of the pages that its head names, and a spare copy may be a commit
-     * behind. They are read only as a last resort, since a newer page may be of a commit that never landed.
-     */
-    private CompletableFuture<List<PageRef>> otherPages(Context context) {
-        return head != null && !lacksRows()
-                ? completedFuture(List.of())
-                : Futures.list(context, PageRef.PREFIX)
-                        .thenApply(listing -> listing.entries().stream()
-                                .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
-                                .filter(page -> head == null || unreadable.contains(page.number()))
-                                .toList());
+    private CompletableFuture<Void> readPages(Session session, Progress progress) {
+        if (head == null) {
+            return readListed(session, progress, _ -> true).thenCompose(_ -> readSpares(session, PageRef.slotPages()));
+        }
+        head.pages().forEach(page -> unreadable.put(page.number(), page));
+        return read(session, progress, head.pages(), page -> unreadable.remove(page.number()))
+                .thenCompose(_ -> lacksRows()
+                        ? readSpares(session, PageRef.slotPages().filter(unreadable::containsKey))
+                        : Futures.done())
+                .thenCompose(_ -> {
+                    if (!lacksRows()) {
+                        return Futures.done();
+                    }
+                    keep(LostApps.MARK);
+                    return readListed(session, progress, page -> unreadable.containsKey(page.number()));
+                });
     }
 
-    private CompletableFuture<Void> read(Session session, Progress progress, List<PageRef> pages) {
+    /** Pages that no head names are a last resort, since they may be out of date, or of a commit that never landed. */
+    private CompletableFuture<Void> readListed(Session session, Progress progress, Predicate<PageRef> which) {
+        return Futures.list(session.context(), PageRef.PREFIX)
+                .thenApply(listing -> listing.entries().stream()
+                        .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
+                        .filter(which)
+                        .toList())
+                .thenCompose(pages ->
+                        read(session, progress, pages, page -> listed.merge(page.number(), page.version(), Math::max)));
+    }
+
+    private CompletableFuture<Void> read(
+            Session session, Progress progress, List<PageRef> pages, Consumer<PageRef> whenKept) {
         return session.eachPage(
                 pages,
                 "Reading the catalog",
                 progress,
-                page -> Futures.object(session.context(), page.key())
-                        .thenAccept(found -> found.ifPresentOrElse(
-                                object -> keep(page, object.body()), () -> unreadable.add(page.number()))));
+                page -> Futures.object(session.context(), page.key()).thenAccept(found -> {
+                    if (found.isPresent() && keep(page, found.get().body())) {
+                        whenKept.accept(page);
+                    }
+                }));
     }
 
-    private void keep(PageRef page, byte[] body) {
+    private CompletableFuture<Void> readSpares(Session session, IntStream numbers) {
+        return Fanout.each(
+                numbers.boxed().toList(),
+                CatalogReader.PAGES_AT_ONCE,
+                number -> Futures.object(session.context(), PageRef.spareKey(number))
+                        .thenAccept(found -> found.ifPresent(object -> keepSpare(number, object.body()))));
+    }
+
+    /** A spare is behind its page if the writer died, or was of a release that keeps none. */
+    private void keepSpare(int number, byte[] body) {
+        PageRef page = Page.refIn(body).orElse(null);
+        if (page != null
+                && page.number() == number
+                && page.version() > listed.getOrDefault(number, 0L)
+                && keep(page, body)) {
+            unreadable.computeIfPresent(number, (_, named) -> named.version() <= page.version() ? null : named);
+        }
+    }
+
+    /** Returns whether the body is that page's, and whole. */
+    private boolean keep(PageRef page, byte[] body) {
         version = Math.max(version, page.version());
         try {
             Page.decode(page, body).rows().forEach(this::keep);
+            return true;
         } catch (CatalogDamage _) {
-            unreadable.add(page.number());
+            return false;
         }
     }
 

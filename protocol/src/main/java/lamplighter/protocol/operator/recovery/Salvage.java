@@ -29,6 +29,7 @@ import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.hosts.Commit;
 import lamplighter.protocol.operator.hosts.PageSweeper;
+import lamplighter.protocol.operator.hosts.SparePages;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.time.StoreTime;
 
@@ -202,6 +203,7 @@ final class Salvage {
                 .thenCompose(landed -> landed
                         ? session.headCopy()
                                 .save(revision.head())
+                                .thenCompose(_ -> new SparePages(session).save(revision.head(), commit.slotPages()))
                                 .thenCompose(_ -> new PageSweeper(context).sweepSoon())
                                 .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames()))
                         : DamagedCatalog.read(session, progress)

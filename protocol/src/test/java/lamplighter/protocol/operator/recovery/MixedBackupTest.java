@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -175,6 +176,7 @@ class MixedBackupTest {
         cluster.add(TestCluster.numbered("new", 3000));
         world.await(cluster.changes.tidied());
         olderPages.run();
+        world.keys(PageRef.SPARE_PREFIX).forEach(world::erase);
 
         assertThat(cluster.recover().losses())
                 .singleElement()
@@ -184,6 +186,62 @@ class MixedBackupTest {
         assertThat(cluster.rows())
                 .filteredOn(row -> row.hostname().startsWith("old"))
                 .hasSize(3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void aCopyKeepsEveryRowThoughAllPagesAreReplacedAfterItsListing(int paged) {
+        cluster.add(TestCluster.numbered("old", paged));
+        cluster.remove("other0.example");
+        world.runFor(Duration.ofSeconds(11));
+        List<String> listing = world.keys("catalog/");
+        cluster.add(TestCluster.numbered("new", 3000));
+        world.await(cluster.changes.tidied());
+        world.keys("catalog/").stream().filter(key -> !listing.contains(key)).forEach(world::erase);
+
+        assertThat(cluster.recover().losses()).isEmpty();
+
+        assertThat(cluster.rows()).hasSize(8 + paged + 3000);
+        assertThatThrownBy(() -> cluster.add("other0.example", null)).hasMessageContaining("apps delete");
+        cluster.add("unheard-of.example", null);
+    }
+
+    @Test
+    void andThoughTheyAreReplacedAfterItHasReadTheHead() {
+        cluster.add(TestCluster.numbered("old", 3000));
+        world.runFor(Duration.ofSeconds(11));
+        List<Runnable> heads = List.of(copy(CatalogHead.KEY), copy(CatalogHead.COPY_KEY));
+        cluster.add(TestCluster.numbered("new", 3000));
+        world.await(cluster.changes.tidied());
+        heads.forEach(Runnable::run);
+        world.keys(PageRef.PREFIX).forEach(world::erase);
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("while the backup was made");
+
+        assertThat(cluster.rows())
+                .filteredOn(row -> !row.hostname().startsWith("new"))
+                .hasSize(3009);
+    }
+
+    @Test
+    void noDefaultAppIsGivenOutAfterALossOfRowsUntilThatIsConfirmed() {
+        world.await(cluster.changes.tidied());
+        Runnable olderSpares = copy(PageRef.SPARE_PREFIX);
+        cluster.remove("other0.example");
+        cluster.add(TestCluster.numbered("new", 3000));
+        world.await(cluster.changes.tidied());
+        world.keys(PageRef.PREFIX).forEach(world::erase);
+        olderSpares.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("apps confirm-lost");
+        cluster.recover();
+        cluster.add("other1.example", "other1.example");
+        world.await(cluster.changes.collect(0, Progress.NONE));
+
+        assertThatThrownBy(() -> cluster.add("other0.example", null)).hasMessageContaining("former customer");
+        assertThat(world.await(cluster.changes.confirmLostApps())).isTrue();
+        assertThat(world.await(cluster.changes.confirmLostApps())).isFalse();
+        assertThat(cluster.add("other0.example", null).added()).isOne();
     }
 
     @Test

@@ -1,0 +1,97 @@
+package lamplighter.protocol.operator.hosts;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.bucket.ListResult;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.Fanout;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.CatalogHead;
+import lamplighter.protocol.catalog.CatalogReader;
+import lamplighter.protocol.catalog.Page;
+import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.operator.Session;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies each slot page, once a head has named it, to a key that never changes. Between them those pages hold every row.
+ *
+ * <p>A backup lists the bucket and then reads it, so it has neither a page that was written after the listing nor one that was
+ * replaced before its turn. It always has some version of a fixed key, and reads these after the head, since they sort later.
+ * For the key to be in the listing, it is made, empty, as soon as the head's log has a row of that page.
+ */
+public final class SparePages {
+    private final Session session;
+
+    /** By page number, so it has a bound: a page that still waits gives way to its successor. */
+    private final SortedMap<Integer, byte[]> waiting = new TreeMap<>();
+
+    private final BitSet existing = new BitSet();
+    private CompletableFuture<Void> lastCall = Futures.done();
+    private boolean listed;
+
+    public SparePages(Session session) {
+        this.session = session;
+    }
+
+    /** @param written the bodies of the slot pages that this head brought in, by number */
+    public CompletableFuture<Void> save(CatalogHead landed, Map<Integer, byte[]> written) {
+        waiting.putAll(written);
+        lastCall = lastCall.thenCompose(_ -> writeWaiting()).thenCompose(_ -> makeKeys(landed));
+        return lastCall;
+    }
+
+    private CompletableFuture<Void> writeWaiting() {
+        var due = new TreeMap<>(waiting);
+        waiting.clear();
+        return Fanout.each(due.entrySet(), CatalogReader.PAGES_AT_ONCE, page -> {
+            String key = PageRef.spareKey(page.getKey());
+            existing.set(page.getKey());
+            return Futures.amend(session.context(), key, found -> replacing(key, found, page.getValue()));
+        });
+    }
+
+    private static Optional<Write> replacing(String key, GetResult.@Nullable Found found, byte[] body) {
+        return found != null && versionOf(found.body()) >= versionOf(body)
+                ? Optional.empty()
+                : Optional.of(new Write(key, found == null ? null : found.tag(), body));
+    }
+
+    private static long versionOf(byte[] body) {
+        return Page.refIn(body).map(PageRef::version).orElse(0L);
+    }
+
+    private CompletableFuture<Void> makeKeys(CatalogHead head) {
+        List<Integer> lacking = IntStream.concat(
+                        head.pages().stream().filter(PageRef::isBySlot).mapToInt(PageRef::number),
+                        head.log().stream().mapToInt(row -> PageRef.ofSlot(row.slot())))
+                .filter(number -> !existing.get(number))
+                .distinct()
+                .boxed()
+                .toList();
+        if (!listed && !lacking.isEmpty()) {
+            return list().thenCompose(_ -> makeKeys(head));
+        }
+        return Fanout.each(lacking, CatalogReader.PAGES_AT_ONCE, number -> {
+            existing.set(number);
+            return Futures.write(session.context(), new Write(PageRef.spareKey(number), null, new byte[0]));
+        });
+    }
+
+    private CompletableFuture<Void> list() {
+        return Futures.list(session.context(), PageRef.SPARE_PREFIX).thenAccept(listing -> {
+            listed = true;
+            var keys = listing.entries().stream().map(ListResult.Entry::key).toList();
+            PageRef.slotPages()
+                    .filter(number -> keys.contains(PageRef.spareKey(number)))
+                    .forEach(existing::set);
+        });
+    }
+}
