@@ -12,6 +12,9 @@ Calling the box unwell would not do, since that only asks for more releases. Wit
 
 If no box can write bindings, as under a wrong policy, heirs turn unwell, are emptied, and would end themselves one after another. So a box whose claim hangs closes no slot, unless it is shutting down.
 
+That left a gap, which the second test below met with 6 of 16 seeds. Once most boxes are unwell they all count as fit, the wardens levelled the load among them, and the few that had no claim to hang closed
+their slots. So nothing is rebalanced while unwell boxes count as fit. The test then passed with 30 of 30 seeds.
+
 **Tests.** `UnwritableBindingsTest.aBoxWhoseReleaseCannotLandMakesWayForTheHeir` and `whenNoBoxCanWriteABindingOnlyTheDeadBoxsSlotsGoDark`.
 
 **Cost.** Every app of that box restarts. A box with a hanging claim serves on, and a `drain` of it times out; `evict` ends it.

@@ -58,7 +58,10 @@ final class Rebalancer {
         boolean calm = context.elapsed(lastStep, STEP)
                 && movesDone.isBefore(context.now())
                 && context.elapsed(lastDrain, AFTER_A_DRAIN)
-                && !context.bucketHealth().throttling(context.now());
+                && !context.bucketHealth().throttling(context.now())
+                // The unwell count as fit once they are the most. If that is for want of claims, releases would hang
+                // too.
+                && fitness.fit().stream().noneMatch(member -> member.state() == BoxState.UNWELL);
         if (!roster.settings().rebalance() || !calm || !(levelling || Levelling.isNeeded(roster, fitness))) {
             return new int[0];
         }
