@@ -2,6 +2,8 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
@@ -25,16 +27,29 @@ class BrownOutTest extends Incident {
         runFor(10);
     }
 
+    /** The slowest of 600 polls sets the time, so one draw in about 16 takes over 12 s. None may pass the promise. */
     @Test
     void aDeathDuringAnOutageIsKnownToAllSoonAfterTheReturn() {
+        var times = new ArrayList<>(List.of(untilAllKnowOfADeathInAnOutage()));
+        while (times.size() < 5) {
+            brownOut();
+            runFor(times.size()); // Another start gives other draws.
+            times.add(untilAllKnowOfADeathInAnOutage());
+        }
+
+        assertThat(times).allMatch(time -> time < 15);
+        assertThat(times).filteredOn(time -> time >= 12).hasSizeLessThan(2);
+    }
+
+    private double untilAllKnowOfADeathInAnOutage() {
         fleet.store().goAway(seconds(35), true);
         bystanders().getFirst().powerOff();
         runFor(35);
         long returned = fleet.world().now();
         lagOfTheLastBox(BOXES - 1);
 
-        assertThat(secondsSince(returned)).isLessThan(12);
         assertThat(count(Event.SEALED)).isOne();
+        return secondsSince(returned);
     }
 
     @Test

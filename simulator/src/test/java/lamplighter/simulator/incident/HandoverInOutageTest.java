@@ -108,11 +108,18 @@ class HandoverInOutageTest extends Incident {
 
     @Test
     void aBucketThatIsOnlySlowDoesNotPreventTheMove() {
-        box.uplink().delayReplies("put beats/", seconds(3), FOR_GOOD);
-        drainWhileBusyFor(8);
+        // A move is put off only if the quiet moment comes early in a beat's 3 s, so each part of those is tried.
+        long putOff = 0;
+        for (double busy = 8; busy < 11.5; busy += 0.5) {
+            openRiding();
+            box.uplink().delayReplies("put beats/", seconds(3), FOR_GOOD);
+            drainWhileBusyFor(busy);
 
-        runUntilShopLeaves(box);
-        assertThat(count(Event.HANDOVER_PUT_OFF)).isBetween(1L, 2L);
-        assertThat(lifeOf(box).isSealed()).isFalse();
+            runUntilShopLeaves(box);
+            assertThat(count(Event.HANDOVER_PUT_OFF)).isLessThanOrEqualTo(2);
+            assertThat(lifeOf(box).isSealed()).isFalse();
+            putOff += count(Event.HANDOVER_PUT_OFF);
+        }
+        assertThat(putOff).isPositive();
     }
 }
