@@ -7,8 +7,9 @@
 
 **Cause.** `beats/cluster`, `beats/roster` and `beats/edges` are also the keys of three boxes' beats, and `recover` replaces a beat that it cannot read.
 
-**Fix.** The keys are truly ambiguous, so `init` makes no cluster under such a prefix. One that exists already keeps working, and keeps the risk until it is moved.
+**Fix.** `init` makes no cluster under such a prefix. That left those that exist at risk, on the view that the keys are ambiguous. Their bodies are not: if `beats/cluster` holds a cluster object,
+`recover` replaces none of the three keys. It still bars any that holds a real beat. The operator of the outer cluster must not name a box `cluster`, `roster` or `edges`.
 
-**Test.** `CommandsIT.noClusterIsMadeAmongAnothersBeats`. The fix costs nothing.
+**Tests.** `CommandsIT.noClusterIsMadeAmongAnothersBeats` and `RecoveryTest.aClusterWhosePrefixIsBeatsIsLeftAlone`.
 
-**What is open** is shown by `open-bugs/F105-recover-overwrites-a-neighbour.cjs`, which is expected to fail.
+**Cost.** Two more reads in a recovery.

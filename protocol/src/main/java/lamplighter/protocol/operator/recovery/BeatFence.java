@@ -2,19 +2,24 @@ package lamplighter.protocol.operator.recovery;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.cluster.BoxState;
+import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Beats;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 
 /**
@@ -65,23 +70,37 @@ final class BeatFence {
     /** Completes with whether there was any such beat. */
     private CompletableFuture<Boolean> bar(Predicate<Beat> which) {
         var found = new TreeMap<String, String>();
-        return Futures.list(context, Beat.PREFIX)
-                .thenCompose(listing -> session.each(listing.entries(), "Barring beats", progress, entry -> {
-                    String box = entry.key().substring(Beat.PREFIX.length());
-                    return new Beats(session)
-                            .amend(
-                                    box,
-                                    stored -> stored.or(() -> standIn(box))
-                                            .filter(beat -> !beat.isSealed() && which.test(beat))
-                                            .map(beat -> {
-                                                found.put(box, beat.incarnation());
-                                                return beat.evicted(context.uniqueId(), Halt.CAUSE);
-                                            }));
-                }))
+        return neighboursKeys()
+                .thenCompose(foreign -> Futures.list(context, Beat.PREFIX)
+                        .thenCompose(listing -> session.each(listing.entries(), "Barring beats", progress, entry -> {
+                            String box = entry.key().substring(Beat.PREFIX.length());
+                            return new Beats(session)
+                                    .amend(
+                                            box,
+                                            stored -> stored.or(() ->
+                                                            foreign.contains(box) ? Optional.empty() : standIn(box))
+                                                    .filter(beat -> !beat.isSealed() && which.test(beat))
+                                                    .map(beat -> {
+                                                        found.put(box, beat.incarnation());
+                                                        return beat.evicted(context.uniqueId(), Halt.CAUSE);
+                                                    }));
+                        })))
                 .thenApply(_ -> {
                     barred.putAll(found);
                     return !found.isEmpty();
                 });
+    }
+
+    /**
+     * Earlier releases let a cluster have the prefix of our beats. Three of its objects then have the keys of boxes' beats,
+     * and are no corrupt beats. A box whose beat they replaced is as one with no beat.
+     */
+    private CompletableFuture<Set<String>> neighboursKeys() {
+        return Futures.object(context, Beat.key(Cluster.KEY))
+                .thenApply(found -> found.flatMap(object -> Json.decode(object.body(), Cluster.class))
+                                .isPresent()
+                        ? Set.of(Cluster.KEY, RosterHead.KEY, EdgeDirectory.KEY)
+                        : Set.of());
     }
 
     private boolean wasBarred(Beat beat) {

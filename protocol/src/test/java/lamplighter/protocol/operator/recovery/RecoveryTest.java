@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.protocol.TestCluster;
@@ -45,6 +46,20 @@ class RecoveryTest {
         cluster.add(TestCluster.numbered("a", 700));
         cluster.startBoxes("a", "b");
         cluster.commit(HOSTNAME, "orders");
+    }
+
+    @Test
+    void aClusterWhosePrefixIsBeatsIsLeftAlone() {
+        var neighbour = new TreeMap<String, byte[]>();
+        world.keys("").forEach(key -> neighbour.put(Beat.PREFIX + key, world.body(key)));
+        neighbour.put("beats/edges", "{\"edges\":[]}".getBytes(UTF_8));
+        neighbour.forEach(world::store);
+
+        assertThat(cluster.recover().boxesFenced()).isEqualTo(2);
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(cluster.state(HOSTNAME)).isEqualTo("orders");
+        neighbour.forEach((key, body) -> assertThat(world.body(key)).as(key).isEqualTo(body));
     }
 
     @ParameterizedTest
