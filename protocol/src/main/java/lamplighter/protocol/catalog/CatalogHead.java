@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,15 +81,15 @@ public record CatalogHead(
     /** Whether each page and logged row of that head is still here or was replaced after it, and no other is as old. */
     private boolean agreesWith(CatalogHead earlier) {
         var logged = new TreeMap<Row, Row>(Row.BY_KEY);
-        log.forEach(row -> logged.put(row, row));
-        Set<Row> loggedBefore = Set.copyOf(earlier.log);
+        log.forEach(row -> logged.put(row, row.unmarked()));
+        Set<Row> loggedBefore = earlier.log.stream().map(Row::unmarked).collect(Collectors.toSet());
         return earlier.pages.stream().allMatch(page -> page(page.number()) != null)
                 && pages.stream()
                         .allMatch(page -> page.version() > earlier.version || page.equals(earlier.page(page.number())))
-                && log.stream()
+                && logged.values().stream()
                         .filter(row -> row.version() > earlier.since && row.version() <= earlier.version)
                         .allMatch(loggedBefore::contains)
-                && earlier.log.stream().filter(row -> row.version() > since).allMatch(row -> {
+                && loggedBefore.stream().filter(row -> row.version() > since).allMatch(row -> {
                     Row now = logged.get(row);
                     return now != null && (now.equals(row) || now.version() > earlier.version);
                 });

@@ -109,6 +109,11 @@ public record Row(
         return new Row(hostname, app, slot, floor, status, newVersion, heir);
     }
 
+    /** As a release that skips {@link #isLeaving} writes it again, with no change of version. */
+    Row unmarked() {
+        return withMovingTo(movingTo, version);
+    }
+
     /** The stored form: {@code hostname app slot floor status[>app] [+]version}. */
     @JsonValue
     String line() {
