@@ -1,17 +1,33 @@
-# F114 and F115: `recover` ignored pages that it needed, and used pages that it should not
+# F114 and F115: a backup of a running fleet lost hostnames, and `recover` used pages that it should not
 
 **Found by** an independent test of backup and restore.
 
 **How they showed.** A 10 s copy of a bucket that took 20 additions a second restored without about 2,000 of 40,000 old hostnames, though some 250 of those were readable in it. Nothing said that the
 guards on former customers' app names were lost too, and a new customer got such an app (F114). With the head lost, 1,173 names of an import that had been killed went live (F115).
 
-**Cause.** With a head, `recover` read only the pages that it named, and a copy has the pages of its *listing*, which is older. With only the spare copy, it read every newer page, whether or not its commit had landed.
+**Cause.** A copy lists the bucket and then reads it. A page that is replaced in between is in it in neither version: the old one is deleted, and the new one was not listed.
+With a head, `recover` also read only the pages that it named. With only the spare copy, it read every newer page, whether or not its commit had landed.
 
-**Fix.** One rule for both: read the head's pages; and only if both families lack a page, read the other versions of those pages. The report then also says that apps with no hostname and no state may be forgotten.
+**The first fix** was one rule for both: read the head's pages; and only if both families lack a page, read the other versions of those pages. That ended F115. F114's case still lost
+1,444 names, none of them readable in the copy.
 
-**F114 is still open.** A page that was replaced and deleted between the listing and its turn is in no version in the copy, and `recover` cannot bring it back. Two fixes are left to try: keep replaced pages for longer than a
-copy takes, rather than 10 s; and have `hosts export` list the apps that have no hostname.
+**The second fix** has two parts.
 
-**Tests.** `MixedBackupTest.olderPagesStandInForThoseThatTheCopyMissed` and `thePagesOfAnImportThatNeverLandedStayOutWhenTheHeadIsLost` fail without the fix. F115's case and both controls pass. F114's still fails: 1,444 names were lost, none of them readable in the copy, and a new customer got a former one's app.
+1. Each slot page is copied to a fixed key, `catalog/spare/NUMBER`, once a head names it (`SparePages`). A fixed key is in every listing, and sorts after the head, so a copy has a version that is at least as new as its head's.
+   That holds however long the copy takes. The key is made, empty, as soon as the log has a row for it, since a catalog of under 512 rows has no pages.
+2. If rows are lacking all the same, `recover` stores a mark (`LostApps`). No default app is given out until `apps confirm-lost`. That covers a copy in another order, and pages that 0.4.0 wrote.
 
-**Cost.** An older page may bring back a hostname that was removed since; the report says to look.
+| option | why not |
+|---|---|
+| Keep replaced pages for longer than a copy takes | Nobody knows how long that is, and at 50 changes a second and a million hostnames ten minutes are about 1 GB (arithmetic). It also still loses the rows that leave the log between the listing and the read of the head. |
+| Write the spare before the head | It could hold the rows of a commit that never lands, which is F115. |
+| `hosts export` lists apps that have no hostname | It saves no hostname, and scripts that read the export would meet rows without one. |
+| Refuse only the names that hash to a lost page | A twentieth of additions would fail, seemingly at random. |
+
+**Tests.** In `MixedBackupTest`: `aCopyKeepsEveryRowThoughAllPagesAreReplacedAfterItsListing`, `andThoughTheyAreReplacedAfterItHasReadTheHead`, `noDefaultAppIsGivenOutAfterALossOfRowsUntilThatIsConfirmed`,
+`olderPagesStandInForThoseThatTheCopyMissed` and `thePagesOfAnImportThatNeverLandedStayOutWhenTheHeadIsLost`. F114's case now loses 0 of 40,000, and its control passes.
+
+**Cost.** A read and a write for each slot page that is folded, which no answer waits for; one listing for each command; and half as much storage again. Not timed.
+An older page may bring back a hostname that was removed since; the report says to look.
+
+**Not covered.** An app that the copy never had, because it was made later or the disk is empty, is unknown to `recover`, and so is its name. Nodes of 0.4.0 neither write spares nor heed the mark.
