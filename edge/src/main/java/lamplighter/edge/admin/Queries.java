@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import lamplighter.edge.proxy.Refusals;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Members;
 import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.routing.Decision;
 
 /** The API's questions about members and hostnames, all answered from memory. */
 final class Queries {
@@ -53,8 +56,9 @@ final class Queries {
             exchange.error(400, "give a hostname as ?domain=NAME");
             return;
         }
+        boolean stale = fleet.peek(hostname).equals(new Decision.Refuse(Refusal.STALE_CATALOG));
         Row row = fleet.row(hostname);
-        String trouble = fleet.trouble();
+        String trouble = stale ? Refusals.explain(Refusal.STALE_CATALOG) : fleet.trouble();
         if (row != null && (row.hostname().equals(hostname) || "true".equals(exchange.query("wildcards")))) {
             exchange.json(200, Map.of("hostname", hostname));
         } else if (row != null) {

@@ -48,6 +48,10 @@ final class RollCall {
     private static final Duration ONE_ANSWERS = Duration.ofMillis(250);
     private static final Duration ALL_ANSWER = Duration.ofMillis(400);
     private static final Duration FIRST_READ_GAP = Duration.ofMillis(190);
+    /** The gap then grows slowly, because after an outage an edge may hold its report back for half a minute. */
+    private static final Duration DOUBLES_UP_TO = Duration.ofSeconds(5);
+
+    private static final double SLOW_GROWTH = 1.2;
     private static final Duration LONGEST_READ_GAP = Duration.ofSeconds(30);
     private static final Duration CALM = Duration.ofSeconds(10);
     /** Edges call a new box only once it is in the roster, and a whole fleet may be starting. */
@@ -151,7 +155,8 @@ final class RollCall {
     private void read() {
         reading = true;
         nextRead = context.now().plus(readGap);
-        readGap = Spans.min(LONGEST_READ_GAP, readGap.multipliedBy(2));
+        readGap = Spans.min(
+                LONGEST_READ_GAP, Spans.times(readGap, readGap.compareTo(DOUBLES_UP_TO) < 0 ? 2 : SLOW_GROWTH));
         RetriedReads.object(context, EdgeDirectory.KEY, found -> {
             reading = false;
             reports = calling ? ReachReports.in(found, host.roster()) : ReachReports.NONE;

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogFollower {
     private static final Duration POLL = Duration.ofMillis(400);
 
+    /** Room for two slow reads, since each speaks only for the moment when it began. */
+    private static final Duration FRESH_FOR = Duration.ofSeconds(3);
+
     /** How often the pages of a damaged catalog are read again. */
     private static final Duration RELOAD_GAP = Duration.ofSeconds(5);
 
@@ -39,6 +42,7 @@ public final class CatalogFollower {
     private volatile long hostnames;
     private volatile @Nullable String damage;
     private volatile long floorReadUnder;
+    private volatile LocalTick asOf = LocalTick.LONG_AGO;
 
     private long floor;
     private long recovered;
@@ -71,7 +75,8 @@ public final class CatalogFollower {
             readAgain = true;
             return;
         }
-        readingSince = context.now();
+        LocalTick began = context.now();
+        readingSince = began;
         readAgain = false;
         nextPoll.cancel();
         nextPoll = context.after(POLL, this::refreshNow);
@@ -81,6 +86,7 @@ public final class CatalogFollower {
             context.scheduler().execute(() -> {
                 boolean changes = failure == null ? news : noteDamage(failure);
                 floorReadUnder = floorBefore;
+                asOf = failure == null ? began : asOf;
                 // A read that began before a recovery ended may have found the damage that it has mended.
                 if (failure != null
                         && floorBefore == floor
@@ -96,6 +102,11 @@ public final class CatalogFollower {
     /** For how long the read under way has been going. */
     public Duration unanswered() {
         return readingSince == null ? Duration.ZERO : context.now().since(readingSince);
+    }
+
+    /** Whether lookups made after this call miss no change that is over a few seconds old. Any thread may ask. */
+    public boolean isFresh() {
+        return !context.elapsed(asOf, FRESH_FOR);
     }
 
     /** Takes the roster's floor, which {@code recover} raises only once it has rebuilt the catalog. */

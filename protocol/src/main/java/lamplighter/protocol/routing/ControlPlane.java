@@ -168,12 +168,15 @@ public final class ControlPlane {
 
     private void tick() {
         router.watchBucket();
-        staleness.review(Spans.max(follower.unanswered(), catalog.unanswered()), catalog.version());
+        staleness.review(
+                Spans.max(follower.unanswered(), catalog.unanswered()),
+                catalog.version(),
+                sessions.all().size());
         sessions.tick(context.now());
         waiters.review();
         if (publisher.isPublished()) {
             if (router.damage() == null) {
-                reach.tick();
+                reach.tick(follower.unanswered());
             }
             demand.passOn(roster());
         }
@@ -211,6 +214,7 @@ public final class ControlPlane {
 
     private void left(BoxSession session) {
         witness.left(session.member);
+        staleness.left(session.member);
         if (routes.memberLeft(session, context.now())) {
             context.report(
                     Event.BOX_ABANDONED,
@@ -230,7 +234,7 @@ public final class ControlPlane {
 
         @Override
         public void heard(BoxSession session, ToEdge.Word word, boolean first) {
-            staleness.heard(word);
+            staleness.heard(session.member, word);
             if (staleness.takesQuery(word)) {
                 session.send(new ToBox.CatalogQuery());
             }

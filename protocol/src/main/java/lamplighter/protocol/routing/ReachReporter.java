@@ -44,7 +44,7 @@ final class ReachReporter {
     private static final Duration LONGEST_SURVEY = Duration.ofSeconds(2);
 
     private static final Duration PING_ALL_GAP = Duration.ofSeconds(2);
-    /** An edge at fault gets its boxes back one by one within this time. The last few must not be blamed meanwhile. */
+    /** An edge that lost many boxes gets them back no further apart than this. The last few must not be blamed meanwhile. */
     private static final Duration RECOVERY = Duration.ofSeconds(5);
 
     private static final int SAMPLES_PER_POOL = 2;
@@ -58,6 +58,7 @@ final class ReachReporter {
     private final Context context;
     private final String edge;
     private final BoxSessions sessions;
+    private final OutageSurge surge;
     private final Consumer<EdgeDirectory.Listing> onRead;
 
     private @Nullable ETag tag;
@@ -71,6 +72,10 @@ final class ReachReporter {
     private Set<Integer> examined = Set.of();
     private Set<Integer> failing = Set.of();
     private @Nullable List<Integer> unreached;
+    /** Those in the last report that have failed ever since. */
+    private Set<Integer> yetToReturn = new TreeSet<>();
+
+    private boolean reachedNone;
     private long floor;
     private LocalTick surveyedAt = LocalTick.LONG_AGO;
     private LocalTick allPingedAt = LocalTick.LONG_AGO;
@@ -85,6 +90,7 @@ final class ReachReporter {
         this.edge = edge;
         this.sessions = sessions;
         this.onRead = onRead;
+        surge = new OutageSurge(context);
         lastBlameless = context.now();
     }
 
@@ -116,8 +122,12 @@ final class ReachReporter {
         });
     }
 
-    /** Called after the sessions' own tick. */
-    void tick() {
+    /**
+     * Called after the sessions' own tick.
+     *
+     * @param unanswered for how long a read of the roster has been under way
+     */
+    void tick(Duration unanswered) {
         if (context.elapsed(readAt, ReachReports.LIFETIME)) {
             verdict = ReachReports.NONE;
         }
@@ -125,8 +135,10 @@ final class ReachReporter {
         // Of a box that it has yet to call, a new edge can say nothing.
         triedAll = triedAll
                 || sessions.all().stream().allMatch(session -> session.wasEverReached() || session.isFailing());
-        Set<Integer> nowFailing = numbersOf(BoxSession::isFailing);
-        failingCount = nowFailing.size();
+        Set<Integer> allFailing = numbersOf(BoxSession::isFailing);
+        failingCount = allFailing.size();
+        surge.review(unanswered, allFailing);
+        Set<Integer> nowFailing = numbersOf(session -> session.isFailing() && mayReport(session));
         if (sessions.isStrained(context.now())) {
             survey = null;
             examined = Set.of();
@@ -180,9 +192,8 @@ final class ReachReporter {
         if (!context.elapsed(current.began(), reachesSome || hopeless ? SHORTEST_SURVEY : LONGEST_SURVEY)) {
             return;
         }
-        Set<Integer> before = failing;
-        failing = numbersOf(BoxSession::isDoubtful);
-        recoveredAt = failing.containsAll(before) ? recoveredAt : context.now();
+        failing = numbersOf(session -> session.isDoubtful() && mayReport(session));
+        recoveredAt = yetToReturn.retainAll(failing) ? context.now() : recoveredAt;
         if (!current.ofAll() && failing.size() > 1) {
             beginSurvey(true);
             return;
@@ -190,13 +201,22 @@ final class ReachReporter {
         survey = null;
         surveyedAt = context.now();
         floor = sessions.roster().floor();
-        boolean recovering =
-                verdict.edgesAtFault().contains(edge) && !failing.isEmpty() && !context.elapsed(recoveredAt, RECOVERY);
-        if (!recovering) {
+        boolean lostMany = reachedNone || verdict.edgesAtFault().contains(edge);
+        if (!lostMany || failing.isEmpty() || context.elapsed(recoveredAt, RECOVERY)) {
+            reachedNone = !reachesSome;
             unreached = List.copyOf(reachesSome ? failing : numbersOf(_ -> true));
+            yetToReturn = new TreeSet<>(unreached);
         }
         writing = true;
         ReadModifyWrite.start(context, EdgeDirectory.KEY, this::over, _ -> writing = false);
+    }
+
+    /** A box that some edge has reported is not left out, or that edge would seem to be at fault. */
+    private boolean mayReport(BoxSession session) {
+        return !surge.mayExplain(session.member.number())
+                || failing.contains(session.member.number())
+                || verdict.edges().stream()
+                        .anyMatch(other -> verdict.unreachedBy(other).contains(session.member.number()));
     }
 
     private Optional<Write> over(GetResult.@Nullable Found found) {

@@ -89,14 +89,16 @@ public final class Router implements Routing {
     private Decision decide(String hostname, boolean wanted) {
         long version = catalog.version(); // Before the lookup: the row is then at least this new.
         long recoveredUpTo = catalog.recoveredUpTo();
+        boolean fresh = catalog.isFresh();
         if (damage() != null) {
             return new Decision.Refuse(Refusal.DAMAGED);
         } else if (version < 0 || !publisher.isPublished()) {
             return new Decision.Hold(Refusal.STARTING);
         }
         Row row = catalog.lookup(hostname);
-        Staleness.Level stale = staleness.level();
-        if (stale == Staleness.Level.OUTDATED || (stale != Staleness.Level.CURRENT && row == null)) {
+        // No box's word can show that the bucket is away for whoever adds hostnames, so only a read proves a name
+        // unknown.
+        if (staleness.level() == Staleness.Level.OUTDATED || (row == null && !fresh)) {
             return new Decision.Refuse(Refusal.STALE_CATALOG);
         } else if (row == null) {
             return new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);

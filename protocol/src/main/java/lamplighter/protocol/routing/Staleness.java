@@ -1,23 +1,27 @@
 package lamplighter.protocol.routing;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.link.ToEdge;
+import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.time.LocalTick;
 
 /**
  * Tells an edge that has lost the bucket from an outage of the bucket itself, by the boxes' word.
  *
  * <p>In an outage nobody can change the catalog, so the edge's copy stays right. If the bucket goes on answering boxes
- * while this edge's reads hang, the copy may be wrong. So it may if no box is heard either.
+ * while this edge's reads hang, the copy may be wrong. So it may if no more than half of the boxes are heard,
+ * since those may be cut off along with the edge.
  */
 final class Staleness {
     enum Level {
         CURRENT,
-        /** The edge is unready, and cannot say that a hostname is unknown. */
+        /** The edge is unready. */
         CUT_OFF,
-        /** The same, for want of any box's word: the bucket may be well. */
+        /** The same, for want of most boxes' word: the bucket may be well. */
         ISOLATED,
         /** A box or another edge has seen a newer catalog, and balancers have had time to take this one out. It serves nothing. */
         OUTDATED
@@ -33,10 +37,12 @@ final class Staleness {
     private static final Duration QUERY_GAP = Duration.ofSeconds(1);
 
     private final Context context;
+    /** By the member's number. */
+    private final Map<Integer, LocalTick> heardAt = new HashMap<>();
+
     private LocalTick queriedAt = LocalTick.LONG_AGO;
     private LocalTick boxesAnsweredSince = LocalTick.LONG_AGO;
     private LocalTick boxesAnsweredAt = LocalTick.LONG_AGO;
-    private LocalTick heardAt = LocalTick.LONG_AGO;
     private long newestCatalog = -1;
     private volatile Level level = Level.CURRENT;
 
@@ -49,8 +55,12 @@ final class Staleness {
         return level;
     }
 
-    void heard(ToEdge.Word word) {
-        heardAt = context.now();
+    void left(Member member) {
+        heardAt.remove(member.number());
+    }
+
+    void heard(Member member, ToEdge.Word word) {
+        heardAt.put(member.number(), context.now());
         if (word.bucketAgeMillis() != null) {
             LocalTick answered = context.now().minus(Duration.ofMillis(word.bucketAgeMillis()));
             if (boxesAnsweredAt.plus(LONGEST_GAP).isBefore(answered)) {
@@ -74,7 +84,7 @@ final class Staleness {
     }
 
     /** @param unanswered for how long a read of the roster or the catalog has been under way */
-    void review(Duration unanswered, long catalog) {
+    void review(Duration unanswered, long catalog, int boxes) {
         Level before = level;
         if (unanswered.compareTo(CUT_OFF_AFTER) < 0) {
             level = Level.CURRENT;
@@ -85,7 +95,10 @@ final class Staleness {
             if (missed.compareTo(OUTDATED_AFTER) >= 0 && newestCatalog > catalog) {
                 level = Level.OUTDATED;
             } else if (level == Level.CURRENT || level == Level.ISOLATED) {
-                Level unproven = context.elapsed(heardAt, CUT_OFF_AFTER) ? Level.ISOLATED : Level.CURRENT;
+                long heard = heardAt.values().stream()
+                        .filter(at -> !context.elapsed(at, CUT_OFF_AFTER))
+                        .count();
+                Level unproven = 2 * heard > boxes ? Level.CURRENT : Level.ISOLATED;
                 level = missed.compareTo(CUT_OFF_AFTER) >= 0 ? Level.CUT_OFF : unproven;
             }
         }
@@ -98,7 +111,7 @@ final class Staleness {
         return switch (level) {
             case CURRENT -> "this edge reaches the bucket, or the boxes, again";
             case CUT_OFF -> "this edge cannot read the bucket, though boxes can";
-            case ISOLATED -> "this edge reaches neither the bucket nor any box";
+            case ISOLATED -> "this edge reaches neither the bucket nor most of the boxes";
             case OUTDATED -> "this edge cannot read the bucket, and refuses all requests: its catalog is out of date";
         };
     }

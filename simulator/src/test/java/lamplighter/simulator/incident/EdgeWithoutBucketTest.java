@@ -8,10 +8,12 @@ import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edge that alone has lost the bucket must not pass off its old catalog as the truth. */
@@ -93,6 +95,40 @@ class EdgeWithoutBucketTest extends Incident {
 
         fleet.store().goAway(FOR_GOOD, true);
         runUntil(edge()::isReady);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, true"})
+    void anEdgeThatIsCutOffWithSomeBoxesCallsNoNameUnknownAndIsReadyOnlyWithMostOfThem(int withIt, boolean ready) {
+        open(4, 2);
+        List<BoxMachine> site = fleet.boxes().subList(0, withIt);
+        edge().uplink().cut(seconds(60));
+        for (BoxMachine box : fleet.boxes()) {
+            EdgeMachine beyondReach = site.contains(box) ? fleet.edges().getLast() : edge();
+            beyondReach.cutPathTo(box, seconds(60));
+            box.cutPathTo(beyondReach, seconds(60));
+        }
+        site.forEach(box -> box.uplink().cut(seconds(60)));
+        complete(fleet.operator().add(List.of(new Assignment(ADDED, null)), false));
+
+        runFor(3);
+        assertThat(ask(ADDED)).isEqualTo(STALE);
+        runFor(20);
+        assertThat(ask(ADDED)).isEqualTo(STALE);
+        assertThat(edge().isReady()).isEqualTo(ready);
+
+        runFor(60);
+        assertThat(edge().isReady()).isTrue();
+        assertThat(ask(ADDED)).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void anEdgeThatWakesFromAPauseCallsNoNameUnknownBeforeItHasRead() {
+        open(3, 2);
+        edge().pause(seconds(10));
+        complete(fleet.operator().add(List.of(new Assignment(ADDED, null)), false));
+
+        assertThat(ask(ADDED)).isEqualTo(STALE);
     }
 
     private Answer ask(String hostname) {

@@ -200,6 +200,57 @@ class PartialLossTest extends Incident {
         assertThat(claims()).isLessThanOrEqualTo(4L * held);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1.5, 15", "4, 15", "1.5, 40"})
+    void boxesThatAnswerLateAfterAnOutageKeepTheirSlots(double latest, double length) {
+        open(30, 3, 120, Settings.DEFAULT.withRebalance(false));
+        runFor(30);
+        var _ = new Traffic(fleet, 120, 100, 0, 0, (_, _) -> {});
+        long released = count(Event.RELEASED);
+        fleet.store().goAway(seconds(22), true);
+        runFor(22);
+        for (int i = 0; i < 30; i++) {
+            fleet.boxes().get(i).slowLinks(seconds(latest * i / 30), seconds(0), seconds(length));
+        }
+
+        runFor(90);
+
+        assertThat(count(Event.RELEASED)).isEqualTo(released);
+    }
+
+    @Test
+    void aPoolThatIsCutOffIsEmptiedInTimeThoughOutagesKeepComing() {
+        openWithTraffic(3);
+        fleet.store().goAway(seconds(22), true);
+        runFor(22);
+        List<BoxMachine> pool = poolOf(owner());
+        lose(Loss.BOTH_WAYS, fleet.edges(), pool);
+        IntStream.range(0, 5).forEach(_ -> {
+            runFor(6);
+            fleet.store().goAway(seconds(4), true);
+            runFor(4);
+        });
+
+        assertThat(pool).noneMatch(this::serves);
+        assertThat(fleet.edges()).allMatch(EdgeMachine::isReady);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6", "1, 11", "1, 24", "3, 6", "3, 11", "3, 24"})
+    void nothingMovesWhenACutOfEveryPathHealsBoxByBox(int edges, int length) {
+        openWithTraffic(edges);
+        for (int i = 0; i < fleet.boxes().size(); i++) {
+            for (EdgeMachine edge : fleet.edges()) {
+                fleet.boxes().get(i).loseConnectionsWith(edge);
+                fleet.boxes().get(i).refuseConnectionsFrom(edge, seconds(length + 0.2 * i));
+            }
+        }
+
+        runFor(60);
+
+        assertThat(claims()).isZero();
+    }
+
     private void openWithTraffic(int edges) {
         open(18, edges, HOSTNAMES, Settings.DEFAULT);
         var _ = new Traffic(fleet, HOSTNAMES, 60, 0.5, 0, (_, _) -> {});
