@@ -42,7 +42,13 @@ final class BeatComposer {
     }
 
     /** @param self null until it is admitted */
-    Beat compose(long sequence, @Nullable Owner self, BoxState state, Beat.Load load, @Nullable WitnessTerm witnesses) {
+    Beat compose(
+            long sequence,
+            @Nullable Owner self,
+            BoxState state,
+            int strikes,
+            Beat.Load load,
+            @Nullable WitnessTerm witnesses) {
         LocalTick now = context.now();
         BucketHealth health = context.bucketHealth();
         // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
@@ -58,7 +64,7 @@ final class BeatComposer {
                 self == null ? 0 : self.admitted(),
                 vacancy.follows(),
                 self == null ? vacancy.cause() : null,
-                vacancy.strikes(),
+                strikes,
                 now.since(born).toMillis(),
                 load,
                 witnesses,

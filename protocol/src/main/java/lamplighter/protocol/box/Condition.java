@@ -10,20 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** What a box says of its own fitness in each beat. Wardens decide what follows from it. */
 final class Condition {
-    private static final int STRIKES_FOR_PROBATION = 2;
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(30);
     private static final int MOST_DOUBLINGS = 3;
     private static final Duration RELAPSE_WITHIN = Duration.ofMinutes(10);
 
     private final Context context;
-    private LocalTick probationEnds;
+    private final Strikes strikes;
+    private LocalTick probationEnds = LocalTick.LONG_AGO;
     private BoxState reported = BoxState.SERVING;
     private int relapses;
     private LocalTick reachedAgainAt = LocalTick.LONG_AGO;
 
-    Condition(Context context, int strikes) {
+    Condition(Context context, Strikes strikes) {
         this.context = context;
-        probationEnds = probation(strikes - STRIKES_FOR_PROBATION);
+        this.strikes = strikes;
     }
 
     /**
@@ -44,7 +44,7 @@ final class Condition {
             return now(BoxState.UNWELL, complaint);
         } else if (!unreachedBy.isEmpty()) {
             return now(BoxState.UNREACHABLE, "requests from " + String.join(", ", unreachedBy) + " do not reach it");
-        } else if (context.now().isBefore(probationEnds)) {
+        } else if (strikes.isOnProbation() || context.now().isBefore(probationEnds)) {
             return now(BoxState.PROBATION, "it has kept crashing, or was cut off, and earns no apps for a while");
         } else if (behind) {
             return now(BoxState.PROBATION, "its calls to the bucket are too slow for the slots that it has to claim");
@@ -53,9 +53,7 @@ final class Condition {
     }
 
     private LocalTick probation(int doublings) {
-        return doublings < 0
-                ? LocalTick.LONG_AGO
-                : context.now().plus(FIRST_PROBATION.multipliedBy(1L << Math.min(MOST_DOUBLINGS, doublings)));
+        return context.now().plus(FIRST_PROBATION.multipliedBy(1L << Math.min(MOST_DOUBLINGS, doublings)));
     }
 
     private BoxState now(BoxState state, String why) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
+import lamplighter.protocol.bucket.RefusedWrites;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.LinkListener;
@@ -73,6 +74,7 @@ final class Incarnation {
     private final LeaseKeeper keeper;
     private final Lease lease;
     private final Reachability reachability;
+    private final Strikes strikes;
     private final Condition condition;
     private final EdgeSessions edgeSessions;
     private final Vouching vouching;
@@ -118,7 +120,8 @@ final class Incarnation {
         vouching = keeper.vouching;
         composer = new BeatComposer(context, id, profile, vacancy, follower, lease);
         reachability = new Reachability(context, beatWriter, lease, follower);
-        condition = new Condition(context, vacancy.strikes());
+        strikes = new Strikes(context, vacancy.strikes());
+        condition = new Condition(context, strikes);
         this.warden = warden;
     }
 
@@ -250,7 +253,8 @@ final class Incarnation {
 
     /** A warden whose writes were refused seals nobody until several have landed, so it does not wait for its next beat. */
     private void probeWrites() {
-        if (warden.isOn() && context.bucketHealth().refusedWrites().areLikely()) {
+        RefusedWrites writes = context.bucketHealth().refusedWrites();
+        if (warden.isOn() && (writes.areLikely() || writes.areCommon())) {
             beatWriter.beatSoon();
         }
     }
@@ -263,6 +267,7 @@ final class Incarnation {
     private final class ForBeatWriter implements BeatWriter.Body {
         @Override
         public Beat compose(long sequence) {
+            strikes.review(lease.runsOnBeats());
             return composer.compose(
                     sequence,
                     self,
@@ -271,6 +276,7 @@ final class Incarnation {
                             complaint(),
                             edgeSessions.complainants(),
                             holdings != null && holdings.isBehind()),
+                    strikes.stated(),
                     holdings == null ? Beat.Load.NONE : holdings.load(),
                     vouching.beatSent());
         }

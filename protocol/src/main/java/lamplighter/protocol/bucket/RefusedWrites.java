@@ -5,36 +5,62 @@ import lamplighter.protocol.time.LocalTick;
 
 /**
  * Notices a bucket that answers reads, and throttles or fails most writes of beats and of the roster. The reads then say
- * nothing of any box's chance to beat, and neither does one write that lands, which may be luck.
+ * nothing of any box's chance to beat, and neither does one write that lands, which may be luck. So may
+ * a few in a row, if failures and verdicts have been taking turns.
  */
 public final class RefusedWrites {
     private static final int FAILURES = 4;
     private static final int VERDICTS_IN_A_ROW = 3;
 
+    /** The latest writes show such turns if this many of them failed, in this many separate runs. */
+    private static final int MIXED_FAILURES = 6;
+
+    private static final int MIXED_RUNS = 3;
+    private static final int VERDICTS_AFTER_A_MIX = 12;
+
     /** Calls that were sent together may fail together. */
     private static final Duration LONGEST_BURST = Duration.ofSeconds(1);
 
+    /** One bit for each of the latest 32 writes, set if it failed. */
+    private int outcomes;
+
+    private boolean mixed;
     private int failures;
     private LocalTick firstFailure = LocalTick.LONG_AGO;
+    private LocalTick failedAt = LocalTick.LONG_AGO;
     private int verdicts;
     private int failedReads;
     private boolean likely;
     private LocalTick endedAt = LocalTick.LONG_AGO;
 
     public void failed(LocalTick now) {
+        failedAt = now;
         verdicts = 0;
         firstFailure = failures++ == 0 ? now : firstFailure;
         likely |= failures >= FAILURES && !now.isBefore(firstFailure.plus(LONGEST_BURST));
+        outcomes = outcomes << 1 | 1;
+        int runs = Integer.bitCount(outcomes & ~(outcomes << 1));
+        mixed |= likely && Integer.bitCount(outcomes) >= MIXED_FAILURES && runs >= MIXED_RUNS;
     }
 
     public void answered(LocalTick now) {
-        if (++verdicts >= VERDICTS_IN_A_ROW) {
+        outcomes <<= 1;
+        if (++verdicts >= (mixed ? VERDICTS_AFTER_A_MIX : VERDICTS_IN_A_ROW)) {
             end(now);
         }
     }
 
     public boolean areLikely() {
         return likely;
+    }
+
+    /** Whether two of the latest eight writes failed, which is known sooner than that refusals are likely. */
+    public boolean areCommon() {
+        return Integer.bitCount(outcomes & 0xFF) >= 2;
+    }
+
+    public LocalTick failedAt() {
+        return failedAt;
     }
 
     LocalTick endedAt() {
@@ -52,6 +78,7 @@ public final class RefusedWrites {
     private void end(LocalTick now) {
         endedAt = likely ? now : endedAt;
         likely = false;
+        mixed = false;
         failures = 0;
     }
 }

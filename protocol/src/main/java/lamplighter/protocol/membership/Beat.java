@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param admitted the epoch that admitted it, or 0 until it knows
  * @param follows the last few incarnations of this name that are known to have stopped
  * @param vacated why the first of those was sealed; stated only while joining
- * @param strikes how many of its predecessors in a row crashed soon after starting
+ * @param strikes how many of its predecessors' crashes still count towards probation
  * @param witnesses the edges whose vouches it also needs. A seal keeps them only if the box may still be riding on them.
  * @param sent when it was sent, by the roster's revisions; may be empty
  * @param verdict present once it is evicted or sealed

@@ -1,6 +1,5 @@
 package lamplighter.protocol.membership;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,7 +29,6 @@ public final class NameClaim {
             @Nullable String cause,
             int strikes) {}
 
-    private static final Duration SHORT_LIFE = Duration.ofMinutes(5);
     private static final int FOLLOWS_KEPT = 32;
 
     private final Context context;
@@ -108,10 +106,7 @@ public final class NameClaim {
     }
 
     private static int strikesAfter(Beat sealed) {
-        if (sealed.verdict() == null || !sealed.verdict().crashed()) {
-            return 0;
-        }
-        return sealed.uptimeMillis() < SHORT_LIFE.toMillis() ? sealed.strikes() + 1 : 1;
+        return sealed.verdict() != null && sealed.verdict().crashed() ? sealed.strikes() + 1 : 0;
     }
 
     private void vacate(@Nullable ETag tag, List<String> sealed, @Nullable String cause, int strikes) {

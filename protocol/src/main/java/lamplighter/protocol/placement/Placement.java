@@ -36,11 +36,18 @@ public final class Placement {
         return IntStream.concat(promoted.build(), IntStream.of(placed)).toArray();
     }
 
-    /** A box that is shutting down releases its slots whether or not a fit one can take them. Others serve on. */
+    /**
+     * A box that is shutting down releases its slots whether or not a fit one can take them, and an unreachable one to any
+     * that is reached. Others serve on.
+     */
     private static boolean givesUpSlots(@Nullable Member heir, Fitness fitness) {
         return heir != null
                 && fitness.leaving().contains(heir.number())
-                && (heir.state() == BoxState.DRAINING || !fitness.fit().isEmpty());
+                && (heir.state() == BoxState.DRAINING
+                        || !fitness.fit().isEmpty()
+                        || (heir.state() == BoxState.UNREACHABLE
+                                && fitness.lastResort().stream()
+                                        .noneMatch(other -> other.state() == BoxState.UNREACHABLE)));
     }
 
     /** Pairs of each slot and the number of one of those members. A standby's slots count towards its load. */
