@@ -44,10 +44,10 @@ final class Reachability {
         runningSince = context.now();
     }
 
-    /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. A throttle excuses that. */
+    /** Whether beats keep landing and yet the lease does not run, because the roster cannot be read in time. */
     boolean beatsInVain() {
         if (lease.runsOnBeats()
-                || context.bucketHealth().throttledLately(context.now())
+                || (context.bucketHealth().throttledLately(context.now()) && beatsAreRefusedToo())
                 || context.elapsed(beats.lastLanded(), LATELY)) {
             inVainSince = context.now();
         }
@@ -70,9 +70,15 @@ final class Reachability {
 
     /** Whether claims or reads hang, with no outage or throttling to explain it. */
     boolean isStuck(Holdings holdings) {
-        return (holdings.isStuck() || follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0)
+        boolean throttling = context.bucketHealth().throttling(context.now());
+        boolean cannotRead = follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0;
+        return (throttling ? cannotRead && !beatsAreRefusedToo() : cannotRead || holdings.isStuck())
                 && lease.runsOnBeats()
-                && context.elapsed(runningSince.orLater(beats.steadySince()), LATELY)
-                && !context.bucketHealth().throttling(context.now());
+                && context.elapsed(runningSince.orLater(beats.steadySince()), LATELY);
+    }
+
+    /** A busy bucket refuses calls of every kind. One that refuses only this box's reads may do so for ever. */
+    private boolean beatsAreRefusedToo() {
+        return !context.elapsed(context.bucketHealth().refusedWrites().failedAt(), LATELY);
     }
 }

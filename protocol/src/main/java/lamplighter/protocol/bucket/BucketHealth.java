@@ -45,6 +45,7 @@ public final class BucketHealth {
     private double throttledShare;
     private double lastingThrottledShare;
     private LocalTick throttledAt = LocalTick.LONG_AGO;
+    private LocalTick chokedAt = LocalTick.LONG_AGO;
     private LocalTick spellBegan = LocalTick.LONG_AGO;
     private LocalTick spellEnds = LocalTick.LONG_AGO;
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
@@ -115,6 +116,7 @@ public final class BucketHealth {
         }
         if (!borrowing.yieldTo(sent, now)) {
             lastingThrottledShare += LASTING_WEIGHT * (1 - lastingThrottledShare);
+            chokedAt = choked() ? now : chokedAt;
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
             if (throttledShare > STRAY_REFUSALS) {
                 noteThrottling(now);
@@ -256,6 +258,11 @@ public final class BucketHealth {
     /** The same for reads alone, where a run of failures or throttles counts too. */
     public LocalTick readsReturnedAt() {
         return readsReturnedAt;
+    }
+
+    /** That, or when most calls were last being throttled. */
+    public LocalTick readsWereHardAt() {
+        return readsReturnedAt.orLater(chokedAt);
     }
 
     /** Why the latest call failed, or null if it was answered. */

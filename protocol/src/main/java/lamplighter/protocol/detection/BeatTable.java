@@ -10,6 +10,7 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
@@ -32,6 +33,7 @@ public final class BeatTable {
     private final Map<String, ObservedBeat> beats = new LinkedHashMap<>();
     private final Map<String, Member> members = new HashMap<>();
     private final WorkingTime working;
+    private final LateBeats lateBeats;
     private long indexedEpoch;
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
@@ -44,6 +46,7 @@ public final class BeatTable {
         this.context = context;
         this.follower = follower;
         working = new WorkingTime(context.bucketHealth());
+        lateBeats = new LateBeats(context);
     }
 
     /** Takes up the last read of the roster, with the watches in its progress mark. */
@@ -178,6 +181,19 @@ public final class BeatTable {
                 : silentSince(observed, calmSince.orLater(health.takesBeatsSince()));
     }
 
+    /**
+     * While many beats come late, or this node's own fail, each box has the longest lease in which to get one through. The deadlines have room for that,
+     * except after an outage or on a slow bucket.
+     */
+    LocalTick sparedUntil(BeatAge age) {
+        BucketHealth health = context.bucketHealth();
+        boolean hard = health.refusedWrites().areCommon()
+                || lateBeats.areCommonAmong(follower.roster().members().size());
+        return hard && !health.isSlow() && context.elapsed(health.readsReturnedAt(), Deadlines.KNOWN_AFTER_OUTAGE)
+                ? age.seemsSince(context.now()).plus(Timings.LONGEST_LEASE)
+                : LocalTick.LONG_AGO;
+    }
+
     /** Whether the mark says that the box was beating long after this version was stamped, which has then been put back. */
     boolean markBelies(String box, StoreTime stamped, StoreTime storeNow) {
         ProgressMark mark = requireNonNull(follower.head()).progress();
@@ -201,9 +217,17 @@ public final class BeatTable {
         if (before != null
                 && !before.tag().equals(tag)
                 && signal == observed.signal
-                && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)
-                && before.seemsSince(now).isBefore(context.bucketHealth().takesBeatsSince())) {
-            calmSince = now;
+                && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)) {
+            BucketHealth health = context.bucketHealth();
+            if (before.seemsSince(now).isBefore(health.takesBeatsSince())) {
+                calmSince = now;
+            }
+            // A beat that was late through an outage of everything, or that nobody was watching, says nothing of the
+            // next.
+            if (health.readsReturnedAt().isBefore(before.seemsSince(now))
+                    && nextDue(observed).isBefore(observed.seenAt)) {
+                lateBeats.came(observed.box);
+            }
         }
         observed.saw(tag, stamped, storeNow, signal, now);
         if ((before == null || !before.tag().equals(tag)) && markBelies(observed.box, stamped, storeNow)) {
@@ -216,6 +240,7 @@ public final class BeatTable {
         BucketHealth health = context.bucketHealth();
         usualLease = follower.roster().timings().lease(health.latency(), health.throttling(context.now()));
         working.answered(context.now());
+        lateBeats.forgetOld();
         calmSince = calmSince == null ? context.now() : calmSince;
     }
 

@@ -120,7 +120,7 @@ public final class MembershipDiff {
     /** A box that cannot read calls itself unwell. It is not to blame if this warden could not read either. */
     private boolean isExcused(BoxState state) {
         return state == BoxState.UNWELL
-                && !context.elapsed(context.bucketHealth().readsReturnedAt(), CURED_WITHIN);
+                && !context.elapsed(context.bucketHealth().readsWereHardAt(), CURED_WITHIN);
     }
 
     /** A joiner that is silent already, or a stray beat from long ago or from before {@code recover}, would only be sealed again. */

@@ -22,6 +22,7 @@ public final class Uplink {
     private long cutUntil;
     private long rejectedUntil;
     private long rosterForbiddenUntil;
+    private long readsThrottledUntil;
     private long uselessUntil;
 
     public Uplink(World world, String name, Duration roundTrip) {
@@ -51,6 +52,12 @@ public final class Uplink {
         rosterForbiddenUntil = Math.max(rosterForbiddenUntil, world.now() + length.toNanos());
     }
 
+    /** The store throttles every read of this machine's, and takes its writes. */
+    public void throttleReads(Duration length) {
+        readsThrottledUntil = Math.max(readsThrottledUntil, world.now() + length.toNanos());
+        uselessFor(length);
+    }
+
     public void slow(Duration extra, Duration length) {
         if (extra.compareTo(VirtualStore.BEARABLE_DELAY) > 0) {
             uselessFor(length.plus(extra));
@@ -78,6 +85,10 @@ public final class Uplink {
 
     public boolean isCut() {
         return world.now() < cutUntil;
+    }
+
+    boolean throttles(Call call) {
+        return world.now() < readsThrottledUntil && call != Call.PUT && call != Call.DELETE;
     }
 
     boolean rejects(String point) {

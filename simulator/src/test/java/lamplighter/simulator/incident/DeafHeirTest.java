@@ -2,7 +2,9 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import lamplighter.simulator.fleet.BoxMachine;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -11,6 +13,15 @@ class DeafHeirTest extends Incident {
     @ParameterizedTest
     @ValueSource(strings = {"get roster", "get "})
     void itSaysThatItIsUnwellAndAnotherHeirIsNamedInTime(String calls) {
+        anotherHeirTakesOverFrom(deaf -> deaf.uplink().delayRequests(calls, FOR_GOOD, FOR_GOOD));
+    }
+
+    @Test
+    void soItDoesWhenItsReadsAloneAreThrottled() {
+        anotherHeirTakesOverFrom(deaf -> deaf.uplink().throttleReads(FOR_GOOD));
+    }
+
+    private void anotherHeirTakesOverFrom(Consumer<BoxMachine> deafen) {
         open(6, 1);
         BoxMachine dead = owner();
         dead.powerOff();
@@ -23,7 +34,7 @@ class DeafHeirTest extends Incident {
                 .findFirst()
                 .orElseThrow();
 
-        deaf.uplink().delayRequests(calls, FOR_GOOD, FOR_GOOD);
+        deafen.accept(deaf);
         runUntilShopLeaves(dead);
         assertThat(owner()).isNotEqualTo(deaf);
     }

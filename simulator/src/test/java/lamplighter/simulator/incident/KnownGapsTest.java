@@ -6,7 +6,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -173,19 +172,17 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/K28-slots-move-as-unreachable.md", withExceptions = Gap.class)
-    void boxesThatAnswerLateAfterAnOutageKeepTheirSlots() {
-        open(30, 3, 120, Settings.DEFAULT.withRebalance(false));
+    @ExpectedToFail(value = "journal/bugs/F56-throttling-ends-a-ride-out.md", withExceptions = Gap.class)
+    void aBoxThatStallsAsWritesBeginToBeThrottledRidesOnAfterwards() {
+        open(3, 1, 1, RIDING);
+        runFor(10);
+        BoxMachine box = owner();
+        box.pause(seconds(5));
+        runFor(3);
+        fleet.store().refuse(Access.WRITE, Failure.Kind.THROTTLED, 1, FOR_GOOD);
         runFor(30);
-        new Traffic(fleet, 120, 100, 0, 0, (_, _) -> {});
-        long released = count(Event.RELEASED);
-        fleet.store().goAway(seconds(22), true);
-        runFor(22);
-        for (int i = 0; i < 30; i++) {
-            fleet.boxes().get(i).slowLinks(seconds(4.0 * i / 30), seconds(0), seconds(15));
-        }
 
-        demand(!within(60, () -> count(Event.RELEASED) > released), "an outage moves nothing");
+        demand(within(10, () -> serves(box)), "reads are served through an outage");
     }
 
     @Test
@@ -214,18 +211,6 @@ class KnownGapsTest extends Incident {
         runFor(30);
 
         demand(serves(owner()), "reads are served through an outage");
-    }
-
-    /** It takes a lucky warden and an unlucky box, so there are many spells. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F55-throttled-writes-seal-live-boxes.md", withExceptions = Gap.class)
-    void nobodyIsSealedWhileTwoWritesInThreeFail() {
-        open(30, 0);
-        for (int spell = 0; spell < 40; spell++) {
-            fleet.store().refuse(Access.WRITE, Failure.Kind.UNAVAILABLE, 0.65, seconds(60));
-
-            demand(!within(80, () -> count(Event.SEALED) > 0), "an outage moves nothing");
-        }
     }
 
     /** A tenth of 3,000 boxes, of their slots, and of their budget. */

@@ -64,6 +64,42 @@ class OneSidedOutageTest extends Incident {
         });
     }
 
+    /** It takes a lucky warden and an unlucky box, so there are many spells. */
+    @ParameterizedTest
+    @CsvSource({"UNAVAILABLE, 0.65", "UNAVAILABLE, 0.5", "THROTTLED, 0.8"})
+    void nobodyIsSealedWhileWritesFailAtRandom(Failure.Kind kind, double share) {
+        open(30, 0);
+        for (int spell = 0; spell < 40; spell++) {
+            fleet.store().refuse(WRITE, kind, share, seconds(60));
+
+            assertThat(fleet.runUntil(() -> count(Event.SEALED) > 0, seconds(80)))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aBoxThatDiedAsTheyDidLeavesSoonAfterwards() {
+        open(30, 0);
+        IncarnationHistory life = lifeOf(owner());
+        fleet.store().refuse(WRITE, UNAVAILABLE, 0.65, seconds(60));
+        owner().powerOff();
+        runFor(60);
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
+    }
+
+    @Test
+    void aBoxWhoseReadsAloneAreThrottledAfterALapseLosesItsSlotsInTime() {
+        open(6, 1);
+        BoxMachine deaf = owner();
+        deaf.uplink().throttleReads(FOR_GOOD);
+        deaf.uplink().cut(seconds(25));
+        fleet.store().goAway(seconds(25), false);
+        runFor(25);
+
+        assertThat(runUntilShopLeaves(deaf)).isLessThan(60);
+    }
+
     @Test
     void aBoxThatDiedMeanwhileLeavesSoonAfterWritesReturn() {
         open(6, 1);
@@ -96,11 +132,12 @@ class OneSidedOutageTest extends Incident {
         });
     }
 
-    @Test
-    void norDoesOneWhileAFewReadsGetThrough() {
+    @ParameterizedTest
+    @CsvSource({"UNAVAILABLE", "THROTTLED"})
+    void norDoesOneWhileAFewReadsGetThrough(Failure.Kind kind) {
         open(60, 1, 240, Settings.DEFAULT);
         nothingMovesIn(() -> {
-            fleet.store().refuse(READ, UNAVAILABLE, 0.9, seconds(300));
+            fleet.store().refuse(READ, kind, 0.9, seconds(300));
             runFor(300);
         });
     }
