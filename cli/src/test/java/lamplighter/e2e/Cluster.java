@@ -106,7 +106,11 @@ public final class Cluster implements AutoCloseable {
 
     /** Starts an edge, and returns at once. */
     public Daemon edge(String name, String... flags) {
-        return node(List.of(), "edge", name, flags);
+        return edgeUnder(List.of(), name, flags);
+    }
+
+    public Daemon edgeUnder(List<String> wrapper, String name, String... flags) {
+        return node(wrapper, "edge", name, flags);
     }
 
     /** Runs a command against this cluster's bucket. */

@@ -6,14 +6,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import lamplighter.node.HostPort;
 import lamplighter.transport.tls.MutualTls;
 
 /** Opens and closes connections without ever blocking an event loop. Cancelling a dial closes its socket. */
@@ -29,19 +26,7 @@ public final class Sockets {
 
     /** Fails with {@code ConnectTimeoutException} if the peer neither accepts nor refuses in time. */
     public static Future<Channel> dial(EventLoop loop, String address, Duration timeout) {
-        Promise<Channel> result = loop.newPromise();
-        try {
-            HostPort target = HostPort.parse(address);
-            InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
-            if (literal != null) {
-                connect(loop, new InetSocketAddress(literal, target.port()), timeout, result);
-            } else {
-                Thread.startVirtualThread(() -> resolveAndConnect(loop, target, timeout, result));
-            }
-        } catch (IllegalArgumentException e) {
-            result.tryFailure(e);
-        }
-        return result;
+        return AddressRace.start(loop, address, resolved -> connect(loop, resolved, timeout));
     }
 
     /** As {@link #dial}, and succeeds only once the peer has proved that it holds the key with this fingerprint. */
@@ -51,8 +36,13 @@ public final class Sockets {
 
     public static Future<Channel> dialPinned(
             EventLoop loop, String address, Duration connectTimeout, MutualTls tls, String key) {
+        return AddressRace.start(
+                loop, address, resolved -> pin(loop, connect(loop, resolved, connectTimeout), address, tls, key));
+    }
+
+    private static Future<Channel> pin(
+            EventLoop loop, Future<Channel> plain, String address, MutualTls tls, String key) {
         Promise<Channel> result = loop.newPromise();
-        Future<Channel> plain = dial(loop, address, connectTimeout);
         result.addListener(_ -> plain.cancel(false));
         plain.addListener(_ -> {
             if (!plain.isSuccess()) {
@@ -81,16 +71,8 @@ public final class Sockets {
         var _ = first == null ? channel.close() : first.close();
     }
 
-    private static void resolveAndConnect(EventLoop loop, HostPort target, Duration timeout, Promise<Channel> result) {
-        try {
-            InetSocketAddress resolved = target.resolve();
-            loop.execute(() -> connect(loop, resolved, timeout, result));
-        } catch (IllegalArgumentException e) {
-            result.tryFailure(e);
-        }
-    }
-
-    private static void connect(EventLoop loop, InetSocketAddress address, Duration timeout, Promise<Channel> result) {
+    private static Future<Channel> connect(EventLoop loop, InetSocketAddress address, Duration timeout) {
+        Promise<Channel> result = loop.newPromise();
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channelFactory(EventLoops.sockets())
@@ -107,6 +89,7 @@ public final class Sockets {
                 result.tryFailure(connecting.cause());
             }
         });
+        return result;
     }
 
     private static void closeUnlessDelivered(Channel channel, Promise<Channel> result) {
