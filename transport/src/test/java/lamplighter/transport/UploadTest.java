@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,28 @@ class UploadTest {
             assertThat(app.bytes(2)).isEqualTo("hi");
             app.send("HTTP/1.1 100 Continue\n\n" + OK);
             assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void anAppMayReadASpooledBodyForLongerThanTheEdgeWaitsForAReply() throws Exception {
+        try (var impatient = new Chain(Chain.limits(100, Long.MAX_VALUE, Duration.ofSeconds(5)));
+                var client = impatient.client()) {
+            impatient.onBox = exchange -> exchange.prepareBodyFor(impatient.app, () -> exchange.forward(impatient.app));
+            var sending = new FutureTask<>(() -> client.send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n"
+                    + ("100000\n" + MEBIBYTE + "\n").repeat(48) + "0\n\n"));
+            Thread.startVirtualThread(sending);
+            impatient.serve(OK); // The probe.
+
+            try (var app = impatient.accept()) {
+                app.head();
+                for (int i = 0; i < 48; i++) {
+                    app.bytes(MEBIBYTE.length());
+                    Thread.sleep(i < 36 ? 250 : 0);
+                }
+                app.send(OK);
+                assertThat(client.read().status()).isEqualTo(200);
+            }
         }
     }
 

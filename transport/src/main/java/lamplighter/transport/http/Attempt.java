@@ -120,6 +120,11 @@ final class Attempt {
         return state != State.CONNECTING && state != State.REFUSED;
     }
 
+    /** Whether an app has taken bytes of the request within this time. */
+    boolean isReadByApp(Duration span) {
+        return !upstream.isBox() && outbound != null && outbound.tookBytesWithin(span);
+    }
+
     boolean isUnsent() {
         return state == State.CONNECTING;
     }

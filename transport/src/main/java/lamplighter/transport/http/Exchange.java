@@ -32,6 +32,9 @@ public final class Exchange {
     /** An abandoned upstream's reply may be whole, and wait in the buffers for a slow client. It is read until this silence. */
     private static final Duration LAST_BYTES = Duration.ofSeconds(1);
 
+    /** Longer than the gap between two checks of the timeouts. */
+    private static final Duration STILL_READING = Duration.ofMillis(1500);
+
     private final Inbound inbound;
     private final Loop loop;
     private final HttpRequest request;
@@ -398,6 +401,7 @@ public final class Exchange {
 
     /** While it waits to be forwarded, its handler keeps the time. */
     void checkTimeouts(long now) {
+        reportReading(now);
         long still = now - progressedAt;
         Limits limits = loop.limits();
         boolean clientsTurn = !upload.hasEnded() && upload.hasRoom() && !expectation.isOpen();
@@ -418,6 +422,23 @@ public final class Exchange {
             } else {
                 fail(GATEWAY_TIMEOUT, "The app may have seen the request, but did not answer in time.");
             }
+        }
+    }
+
+    /**
+     * An app may still be reading a body long after the edge has sent the last of it, from a spool or the kernel's buffers.
+     * A 100 tells the edge so. No release passes one on to a client that is not waiting for it.
+     */
+    private void reportReading(long now) {
+        if (attempt != null
+                && !upload.isEmpty()
+                && !expectation.isOpen()
+                && !reply.hasBegun()
+                && !reply.isHeld()
+                && now - receivedAt > STILL_READING.toNanos()
+                && attempt.isReadByApp(STILL_READING)) {
+            progressed();
+            reply.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
