@@ -1,11 +1,14 @@
 package lamplighter.transport;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.net.EventLoops;
@@ -45,6 +48,33 @@ class AcceptTest {
             for (RawClient client : clients) {
                 client.close();
             }
+            group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+        }
+    }
+
+    @Test
+    void anEdgesBusyLoopKeepsNoClientFromTheOthers() throws Exception {
+        var group = EventLoops.create("test", 2);
+        var busy = new CompletableFuture<Void>();
+        try (var relay = Relay.toBoxes(
+                group,
+                Chain.limits(100, 0, Duration.ofMinutes(1)),
+                Chain.EDGE,
+                exchange -> exchange.fail(BAD_GATEWAY, "seen"))) {
+            var address = relay.listen(Chain.ANY_PORT);
+            group.iterator().next().execute(busy::join);
+
+            // The loops get clients in turn.
+            try (var one = new RawClient(address).send(RelayTest.GET);
+                    var other = new RawClient(address).send(RelayTest.GET)) {
+                var answered = new CompletableFuture<Integer>();
+                List.of(one, other)
+                        .forEach(client -> Thread.startVirtualThread(new FutureTask<>(
+                                () -> answered.complete(client.read().status()))));
+                assertThat(answered.get(30, SECONDS)).isEqualTo(502);
+            }
+        } finally {
+            busy.complete(null);
             group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
         }
     }

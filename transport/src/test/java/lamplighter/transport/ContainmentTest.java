@@ -141,6 +141,60 @@ class ContainmentTest {
                 .isEqualTo(200);
     }
 
+    @Test
+    void appsTakeTurnsAtTheConnectionsThatAreBeingMade() throws Exception {
+        Chain chain = chain(1000, 3000);
+        var handshakes = new LinkedBlockingQueue<Runnable>();
+        var forwarded = new Semaphore(0);
+        var seen = new LinkedBlockingQueue<String>();
+        chain.isEdge = (_, verdict) -> handshakes.add(() -> verdict.accept(true));
+        chain.onBox = exchange -> seen.add(exchange.envelope().app());
+        var waiting = new ArrayList<Exchange>();
+        chain.onEdge = exchange -> {
+            waiting.add(exchange);
+            forwarded.release();
+        };
+        for (int i = 0; i < 41; i++) {
+            open(chain.client()).send(GET);
+            forwarded.acquire();
+        }
+
+        chain.loop().execute(() -> {
+            waiting.subList(0, 40).forEach(exchange -> exchange.forward(chain.box, new Envelope("hot", 0, 1, 1)));
+            waiting.getLast().forward(chain.box, new Envelope("neighbour", 0, 1, 1));
+        });
+
+        var first = new ArrayList<String>();
+        while (first.size() < 20) {
+            handshakes.poll(30, SECONDS).run();
+            first.add(seen.poll(30, SECONDS));
+        }
+        assertThat(first).contains("neighbour");
+    }
+
+    @Test
+    void aLoopThatIsLateMakesOneConnectionAtATime() throws Exception {
+        Chain chain = chain(1000, 3000);
+        var silent = new Upstream("box", chain.app.address(), Chain.BOX.fingerprint());
+        var dials = new LinkedBlockingQueue<Integer>();
+        chain.onEdge = ContainmentTest::answer;
+        var clients = List.of(open(chain.client()), open(chain.client()));
+        for (RawClient client : clients) {
+            client.send(GET).read();
+        }
+        chain.onEdge = exchange -> {
+            exchange.forward(silent, new Envelope("hot", 0, 1, 1));
+            dials.add(chain.edgeRelay.upstreamConnections());
+            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+        };
+
+        var _ = chain.loop()
+                .submit(() ->
+                        List.of(clients.getFirst().send(GET), clients.getLast().send(GET)));
+
+        assertThat(List.of(dials.take(), dials.take())).containsExactly(1, 1);
+    }
+
     private static void askUntilClosed(RawClient client, CountDownLatch refused) {
         try {
             while (true) {

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -50,24 +52,44 @@ class ProbeTest {
         return connection;
     }
 
-    /** Has the app answer one of many requests, and returns that connection once the probe has been read from it. */
-    private RawClient probedConnection() throws IOException {
-        RawClient client;
-        RawClient app;
-        do {
-            client = open(chain.client()).send(GET);
-            app = open(chain.accept());
-            app.read();
-        } while (opened.size() < 20);
-        app.send(OK);
-        assertThat(client.read().body()).isEqualTo("ok");
+    /** The app's ends of many connections, each with a request that it has read. */
+    private Deque<RawClient> manyRequests() throws IOException {
+        var requests = new ArrayDeque<RawClient>();
+        while (requests.size() < 20) {
+            open(chain.client()).send(GET);
+            requests.add(open(chain.accept()));
+            requests.getLast().read();
+        }
+        return requests;
+    }
+
+    /** Has the app answer some requests while it accepts none, and returns the next one's connection once it is probed. */
+    private RawClient probedConnection() throws Exception {
+        Deque<RawClient> requests = manyRequests();
+        for (int i = 0; i < 5; i++) {
+            assertThat(requests.remove().send(OK).rest()).isEmpty();
+            Thread.sleep(60);
+        }
+        RawClient app = requests.remove().send(OK);
         assertThat(app.read().line()).isEqualTo("OPTIONS * HTTP/1.1");
+        assertThat(open(chain.accept()).read().line()).isEqualTo("OPTIONS * HTTP/1.1");
         return app;
     }
 
     /** Lets the box read what the app has written. */
     private void awaitBox() throws Exception {
         chain.loop().schedule(() -> {}, 1, SECONDS).get();
+    }
+
+    @Test
+    void aBusyAppThatAcceptsInTimeGetsNoSecondRequestOnAConnection() throws Exception {
+        Deque<RawClient> requests = manyRequests();
+
+        for (int i = 0; i < 8; i++) {
+            assertThat(requests.remove().send(OK).rest()).isEmpty();
+            assertThat(chain.serve(NODES_ANSWER).line()).isEqualTo("OPTIONS * HTTP/1.1");
+            Thread.sleep(300);
+        }
     }
 
     @Test
@@ -84,7 +106,7 @@ class ProbeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"late bytes" + NODES_ANSWER, OK + NODES_ANSWER, NODES_ANSWER + NODES_ANSWER, OK})
-    void anythingElseEndsTheConnection(String bytes) throws IOException {
+    void anythingElseEndsTheConnection(String bytes) throws Exception {
         assertThat(probedConnection().send(bytes).rest()).isEmpty();
     }
 

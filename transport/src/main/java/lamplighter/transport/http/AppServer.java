@@ -18,6 +18,7 @@ public final class AppServer {
     private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,9})");
     private static final int LEAST_TIMEOUT_SECONDS = 2;
 
+    final AcceptLag acceptLag = new AcceptLag();
     private boolean replied;
     private boolean promised;
     private boolean node;

@@ -6,7 +6,6 @@ import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -38,7 +37,7 @@ final class ConnectionAcquirer {
 
     /** The attempts that wait for one upstream, and the dials made for them. */
     private static final class Line {
-        final LinkedHashSet<Attempt> waiting = new LinkedHashSet<>();
+        final Turns waiting = new Turns();
         final int mostDials;
         int dialing;
         int mayDial;
@@ -53,7 +52,7 @@ final class ConnectionAcquirer {
 
         void serveNext(Outbound outbound) {
             failures = 0;
-            waiting.removeFirst().send(outbound);
+            waiting.removeNext().send(outbound);
         }
     }
 
@@ -105,8 +104,8 @@ final class ConnectionAcquirer {
     }
 
     /**
-     * For a connection that an app has promised to keep. A new one is safer, so it is kept only for a busy app, which may be
-     * unable to accept as fast as requests come, and only if it passes a {@link Probe}.
+     * For a connection that an app has promised to keep. The app may still close it as a request arrives, so it is kept
+     * only while new ones are too slow for a busy app, and only if it passes a {@link Probe}.
      */
     void giveBackIfBusy(Outbound outbound, String host) {
         Upstream app = outbound.upstream();
@@ -116,6 +115,14 @@ final class ConnectionAcquirer {
             return;
         }
         long sent = System.nanoTime(); // The server's own idle time begins no sooner.
+        AcceptLag lag = app.requireServer().acceptLag;
+        if (app.check() == null && lag.replied(sent)) {
+            identify(app, host, lag::trialEnded);
+        }
+        if (app.check() == null && !lag.lagsAt(sent)) {
+            outbound.retire();
+            return;
+        }
         new Probe(outbound, loop.limits().upstreamIdle(), agreed -> {
                     if (agreed) {
                         giveBack(outbound, sent);
@@ -189,7 +196,9 @@ final class ConnectionAcquirer {
         while (!line.waiting.isEmpty() && (idle = pool.take(upstream, System.nanoTime())) != null) {
             line.serveNext(idle);
         }
-        while (!line.pausing && line.dialing < Math.min(line.mayDial, dialsWanted(upstream, line))) {
+        // Requests that wait for CPU gain nothing by more connections, whose handshakes take more of it.
+        int atOnce = loop.shedder().isLate() ? 1 : line.mayDial;
+        while (!line.pausing && line.dialing < Math.min(atOnce, dialsWanted(upstream, line))) {
             if (!makeRoom(1)) {
                 awaitingRoom.add(upstream);
                 break;
@@ -211,7 +220,7 @@ final class ConnectionAcquirer {
     }
 
     private int dialsWanted(Upstream upstream, Line line) {
-        long delay = line.waiting.isEmpty() ? 0 : line.waiting.getFirst().dialDelayLeft(System.nanoTime());
+        long delay = line.waiting.isEmpty() ? 0 : line.waiting.oldest().dialDelayLeft(System.nanoTime());
         if (delay <= 0) {
             return line.waiting.size();
         }
@@ -270,7 +279,7 @@ final class ConnectionAcquirer {
             });
             return;
         }
-        List.copyOf(line.waiting).forEach(attempt -> attempt.fail(String.valueOf(cause.getMessage())));
+        line.waiting.all().forEach(attempt -> attempt.fail(String.valueOf(cause.getMessage())));
     }
 
     private void closed() {

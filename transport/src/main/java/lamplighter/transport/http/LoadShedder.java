@@ -48,12 +48,16 @@ final class LoadShedder {
             passBegan = now;
             afterThisPass.accept(this::endPass);
         }
-        boolean late = Math.max(lastPass, now - passBegan) > LATE_PASS;
-        if (begun.merge(app, 1, Integer::sum) <= REQUESTS_PER_PASS || !late || now - shedsUntil >= 0) {
+        if (begun.merge(app, 1, Integer::sum) <= REQUESTS_PER_PASS || !isLate() || now - shedsUntil >= 0) {
             return true;
         }
         shedsUntil = now + CALM;
         return false;
+    }
+
+    /** Whether the loop is busy, and this pass or the last has taken long. */
+    boolean isLate() {
+        return timing && Math.max(lastPass, clock.getAsLong() - passBegan) > LATE_PASS;
     }
 
     /** Goes on timing while the loop is busy, since a pass that only carries replies delays requests as much. */

@@ -1,5 +1,7 @@
 package lamplighter.transport.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -56,19 +58,40 @@ public final class Relay implements AutoCloseable {
         return new Relay(group, limits, handler, null);
     }
 
-    /** Serves plain HTTP. Returns the bound address. Not from an event loop. */
+    /**
+     * Serves plain HTTP. Returns the bound address. Not from an event loop. A thread of its own accepts, or one loop's
+     * load would hold up the new clients of all.
+     */
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-        return listen(address, this::serve);
+        EventLoopGroup acceptor = EventLoops.create("accept", 1);
+        try {
+            Listening port = open(acceptor, address, this::serve);
+            var _ = port.channel().closeFuture().addListener(_ -> {
+                var _ = acceptor.shutdownGracefully(0, 1, SECONDS);
+            });
+            return port.address();
+        } catch (IOException e) {
+            var _ = acceptor.shutdownGracefully(0, 1, SECONDS);
+            throw e;
+        }
     }
 
     /** Gives each accepted connection to the caller, on its event loop, to {@link #serve} or to use otherwise. */
     public InetSocketAddress listen(InetSocketAddress address, Consumer<Channel> accepted) throws IOException {
+        return open(group, address, accepted).address();
+    }
+
+    private Listening open(EventLoopGroup acceptor, InetSocketAddress address, Consumer<Channel> accepted)
+            throws IOException {
+        var backlog = new AcceptBacklog();
         var server = new ServerBootstrap()
-                .group(group)
+                .group(acceptor, group)
                 .channelFactory(EventLoops.listeners())
+                .handler(backlog)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES));
         var port = Listening.open(server, address, HostPort.of(address).toString(), channel -> {
+            backlog.taken(channel);
             descriptors.accepted(channel);
             loopOf(channel).acquirer().makeRoom(0);
             if (descriptors.isOverflowing()) {
@@ -78,7 +101,7 @@ public final class Relay implements AutoCloseable {
             }
         });
         listener = port.channel();
-        return port.address();
+        return port;
     }
 
     /** Takes requests from an open connection. On its event loop only. */
