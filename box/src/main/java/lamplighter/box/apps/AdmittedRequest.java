@@ -23,6 +23,7 @@ import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
+import lamplighter.transport.http.Target;
 import lamplighter.transport.http.Upstream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,7 +206,8 @@ public final class AdmittedRequest implements Observer {
         if (isAllowed()) {
             fate = ofRun;
             dials++;
-            if (key != null) {
+            if (key != null) { // Only the library's runs have one, and their server is the JDK's.
+                Target.fitToJavaUri(exchange.request());
                 exchange.request().headers().set(Launcher.KEY_HEADER, key);
             }
             exchange.forward(upstream);

@@ -1,5 +1,6 @@
 package lamplighter.box.embed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
@@ -8,6 +9,7 @@ import java.net.URI;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.box.Agent;
 import lamplighter.box.AgentSettings;
 import lamplighter.box.apps.AppTimeouts;
@@ -20,6 +22,7 @@ import lamplighter.box.apps.TrafficThread;
 import lamplighter.node.HostPort;
 import lamplighter.node.Logs;
 import lamplighter.node.admin.AdminServer;
+import lamplighter.protocol.box.Gate;
 import lamplighter.s3.AwsEnvironment;
 import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
@@ -43,7 +46,13 @@ import org.jspecify.annotations.Nullable;
  * but their other effects must be fenced, by {@link Ownership#commit} or by {@link Ownership#generation}.
  */
 public final class EmbeddedBox implements AutoCloseable {
+    private static final Duration EXIT_POLL = Duration.ofSeconds(1);
+
+    /** For the other apps' handover, once one has called {@link System#exit}. A lease more still fits in 60 s. */
+    private static final Duration EXIT_ALLOWANCE = Duration.ofSeconds(15);
+
     private final EventLoopGroup loops;
+    private final InProcessLauncher launcher;
     private final Agent agent;
     private final @Nullable AdminServer admin;
     private boolean closed;
@@ -56,7 +65,8 @@ public final class EmbeddedBox implements AutoCloseable {
      */
     public record Member(String box, String incarnation, String pool, String state) {}
 
-    private EmbeddedBox(EventLoopGroup loops, Agent agent, @Nullable AdminServer admin) {
+    private EmbeddedBox(EventLoopGroup loops, InProcessLauncher launcher, Agent agent, @Nullable AdminServer admin) {
+        this.launcher = launcher;
         this.loops = loops;
         this.agent = agent;
         this.admin = admin;
@@ -90,14 +100,25 @@ public final class EmbeddedBox implements AutoCloseable {
         agent.setHealthy(healthy, why);
     }
 
-    /** Hands every app over to other boxes and leaves the fleet. It gives up after about two and a half minutes. */
+    /**
+     * Hands every app over to other boxes and leaves the fleet. It gives up after about two and a half minutes, or 15 s
+     * after an app has called {@link System#exit}. What is left then moves when the lease has run out.
+     */
     @Override
     public synchronized void close() {
         if (!closed) {
             closed = true;
-            agent.drain().join();
+            CompletableFuture<Boolean> drained = agent.drain();
+            while (!drained.isDone() && !launcher.hasExitingRun()) {
+                await(drained, EXIT_POLL);
+            }
+            await(drained, EXIT_ALLOWANCE);
             release();
         }
+    }
+
+    private static void await(CompletableFuture<Boolean> drained, Duration limit) {
+        drained.copy().completeOnTimeout(false, limit.toMillis(), MILLISECONDS).join();
     }
 
     private void release() {
@@ -213,12 +234,14 @@ public final class EmbeddedBox implements AutoCloseable {
             Logs.installForLibrary();
             EventLoopGroup loops = EventLoops.create("traffic", 1);
             var traffic = new TrafficThread(loops.next());
+            var gateOfAgent = new CompletableFuture<Gate>();
+            var launcher = new InProcessLauncher(apps, gateOfAgent::join, traffic, timeouts.stop());
             var agent = new Agent(
                     settings,
                     traffic,
                     null,
-                    (metrics, gate) -> new OnDemandApp.Host(
-                            new InProcessLauncher(apps, gate, traffic, timeouts.stop()),
+                    (metrics, _) -> new OnDemandApp.Host(
+                            launcher,
                             new StartQueue(StartQueue.DEFAULT_AT_ONCE, new IdleCpu(), traffic),
                             new BoxHealth(BoxHealth.FIRST_REST, traffic),
                             prepare == null
@@ -231,7 +254,8 @@ public final class EmbeddedBox implements AutoCloseable {
                             OnDemandApp.DEFAULT_HANG_TIMEOUT,
                             traffic,
                             metrics));
-            var box = new EmbeddedBox(loops, agent, admin);
+            gateOfAgent.complete(agent.gate());
+            var box = new EmbeddedBox(loops, launcher, agent, admin);
             try {
                 if (admin != null) {
                     agent.serveAdmin(admin);

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.node.HostPort;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,9 @@ final class EmbeddedRun {
 
     private final CompletableFuture<Void> killed = new CompletableFuture<>();
 
+    /** The run's own, and those that are in a handler. */
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+
     /** The run's thread, while it is in {@code open}. */
     private @Nullable Thread opening;
 
@@ -53,8 +59,17 @@ final class EmbeddedRun {
         killed.complete(null);
     }
 
+    /** Whether the app has called {@link System#exit}. That never returns, so the run can end only with the JVM. */
+    boolean isExiting() {
+        return threads.stream()
+                .flatMap(thread -> Stream.of(thread.getStackTrace()))
+                .anyMatch(frame -> frame.getClassName().equals(Runtime.class.getName())
+                        && frame.getMethodName().equals("exit"));
+    }
+
     /** Returns why the run ended. Call it on a thread of its own. */
     String live(EmbeddedApp.Factory factory, Ownership ownership, String key, Consumer<String> listening) {
+        threads.add(Thread.currentThread());
         try {
             EmbeddedApp app = open(factory, ownership);
             try {
@@ -97,12 +112,21 @@ final class EmbeddedRun {
             var _ = overdue.thenRun(handlers::shutdownNow);
             var loopback = InetAddress.getLoopbackAddress();
             HttpServer server = HttpServer.create(new InetSocketAddress(loopback, 0), BACKLOG, "/", handler);
-            server.setExecutor(handlers);
+            server.setExecutor(request -> handlers.execute(() -> handle(request)));
             server.start();
             listening.accept(
                     new HostPort(loopback.getHostAddress(), server.getAddress().getPort()).toString());
             ending.join();
             server.stop(0);
+        }
+    }
+
+    private void handle(Runnable request) {
+        threads.add(Thread.currentThread());
+        try {
+            request.run();
+        } finally {
+            threads.remove(Thread.currentThread());
         }
     }
 

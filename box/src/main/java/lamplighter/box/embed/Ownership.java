@@ -1,5 +1,8 @@
 package lamplighter.box.embed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.box.Gate;
@@ -10,6 +13,9 @@ import lamplighter.protocol.ownership.Tenure;
 public final class Ownership {
     /** The most that {@link #commit} takes. */
     public static final int MAX_STATE_BYTES = Binding.MAX_STATE_BYTES;
+
+    /** The box answers sooner, unless it has been closed. */
+    private static final Duration LONGEST_COMMIT = Duration.ofSeconds(25);
 
     private final String app;
     private final Tenure tenure;
@@ -70,7 +76,8 @@ public final class Ownership {
             }
             tenure.commit(app, state.clone(), outcome::complete);
         }
-        return switch (outcome.join()) {
+        return switch (outcome.completeOnTimeout(Tenure.Commit.UNKNOWN, LONGEST_COMMIT.toMillis(), MILLISECONDS)
+                .join()) {
             case SAVED -> Commit.SAVED;
             case FENCED -> Commit.FENCED;
             case FULL -> throw new IllegalStateException("the slot of " + app + " has no room for a larger state");

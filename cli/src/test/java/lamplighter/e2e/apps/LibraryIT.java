@@ -1,15 +1,20 @@
 package lamplighter.e2e.apps;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.spi.ToolProvider;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
+import lamplighter.node.HostPort;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,21 +71,16 @@ class LibraryIT {
 
     @Test
     void aLogThatNobodyReadsHoldsUpNoOtherApp() throws IOException {
-        Path source = Files.writeString(dir.resolve("Host.java"), """
-                void main(String[] arguments) throws Exception {
-                    lamplighter.box.embed.EmbeddedBox.builder("s3://fleet", "a", "p").endpoint(arguments[0]).start(app -> exchange -> {
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "buggy.test", "shop.test");
+            Daemon edge = cluster.edge("e");
+            Process host = host(cluster, """
+                    builder.start(app -> exchange -> {
                         if (app.app().equals("buggy.test")) throw new IllegalStateException("x".repeat(100_000));
                         exchange.sendResponseHeaders(200, 2);
                         exchange.getResponseBody().write("{}".getBytes());
                     });
-                    Thread.currentThread().join();
-                }
-                """);
-        try (var cluster = Cluster.start(dir)) {
-            cluster.ok("hosts", "add", "buggy.test", "shop.test");
-            Daemon edge = cluster.edge("e");
-            Process host = java(JARS.resolve("lamplighter.jar").toString(), source.toString(), cluster.endpoint())
-                    .start();
+                    """);
             try {
                 edge.awaitReply("buggy.test", reply -> reply.statusCode() == 502);
 
@@ -88,6 +88,83 @@ class LibraryIT {
             } finally {
                 host.destroyForcibly();
             }
+        }
+    }
+
+    @Test
+    void anAppThatCallsExitIsServedElsewhereWithinAMinute() throws IOException {
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("cluster", "set", "rebalance=off");
+            cluster.ok("hosts", "add", "shop.test");
+            Daemon edge = cluster.edge("e");
+            Process host = host(cluster, """
+                    var box = builder.start(app -> exchange -> System.exit(1));
+                    Runtime.getRuntime().addShutdownHook(new Thread(box::close));
+                    """);
+            try {
+                cluster.awaitSettled(1);
+                cluster.box("b");
+                cluster.awaitSettled(2);
+
+                await().atMost(Duration.ofSeconds(60))
+                        .ignoreExceptions()
+                        .until(() -> get(edge, "shop.test", "/").startsWith("HTTP/1.1 200"));
+
+                assertThat(host.exitValue()).isEqualTo(1);
+            } finally {
+                host.destroyForcibly();
+            }
+        }
+    }
+
+    @Test
+    void anAppGetsEveryTargetThatBrowsersSend() throws IOException {
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "shop.test");
+            Daemon edge = cluster.edge("e");
+            Process host = host(cluster, """
+                    builder.start(app -> exchange -> {
+                        var uri = exchange.getRequestURI();
+                        exchange.getResponseHeaders().set("Seen", uri.getPath() + "?" + uri.getQuery());
+                        exchange.sendResponseHeaders(204, -1);
+                    });
+                    """);
+            try {
+                edge.awaitReply("shop.test", reply -> reply.statusCode() == 204);
+
+                for (String target :
+                        List.of("/?q=a|b", "/a[1]^|?j={\"k\":[`\\\\`]}", "/sale?off=50%", "//a/b?c", "//?")) {
+                    assertThat(get(edge, "shop.test", target)).contains("Seen: " + target + "\r\n");
+                }
+                assertThat(get(edge, "shop.test", "/a%20b?%41")).contains("Seen: /a b?A\r\n");
+            } finally {
+                host.destroyForcibly();
+            }
+        }
+    }
+
+    private Process host(Cluster cluster, String body) throws IOException {
+        Path source = Files.writeString(dir.resolve("Host.java"), """
+                void main(String[] arguments) throws Exception {
+                    var builder = lamplighter.box.embed.EmbeddedBox.builder("s3://fleet", "a", "p").endpoint(arguments[0]);
+                    %s
+                    Thread.currentThread().join();
+                }
+                """.formatted(body));
+        return java(JARS.resolve("lamplighter.jar").toString(), source.toString(), cluster.endpoint())
+                .start();
+    }
+
+    /** The JDK's client would refuse some of these targets. */
+    private static String get(Daemon edge, String host, String target) throws IOException {
+        try (var socket = new Socket()) {
+            socket.connect(HostPort.parse(edge.listen()).resolve());
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write("GET %s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n"
+                            .formatted(target, host)
+                            .getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }
 
