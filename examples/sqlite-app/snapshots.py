@@ -47,9 +47,9 @@ class Cache:
 
     def __init__(self) -> None:
         """Makes a folder that only this app's user can enter."""
-        # A hash, since an app's name can be too long for a file's.
+        # A hash, since an app's name can be too long for a file's. The user tells it from a deleted app of that name.
         app = hashlib.sha256(os.environ["LAMPLIGHTER_APP"].encode()).hexdigest()
-        self.folder = Path(os.environ["NOTES_CACHE"], f"{os.environ['LAMPLIGHTER_BOX']}@{app}")
+        self.folder = Path(os.environ["NOTES_CACHE"], f"{os.environ['LAMPLIGHTER_BOX']}@{app}@{os.getuid()}")
         self.folder.mkdir(mode=0o700, exist_ok=True)
         if self.folder.lstat().st_uid != os.getuid():
             raise SystemExit(f"{self.folder} belongs to another user")

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import lamplighter.box.apps.AppTimeouts;
 import lamplighter.box.apps.Ports;
@@ -65,7 +66,7 @@ final class AppOptions {
     @Option(
             names = "--allow-shared-user",
             description =
-                    "Lets an agent that is not root run --app-command, though apps can then read each other's tokens and its keys.")
+                    "Runs --app-command though apps cannot each have a user: the agent is not root, or only root can reach the program.")
     private boolean allowSharedUser;
 
     @Option(
@@ -128,8 +129,12 @@ final class AppOptions {
         return new AppTimeouts(startTimeout, idleTimeout, drainTimeout, stopTimeout);
     }
 
-    /** Empty for the demo app. */
-    Optional<RunnerSettings> runner(String box, String identity) throws IOException {
+    /**
+     * Empty for the demo app.
+     *
+     * @param onLoopback whether the box, its edges and its bucket can only be on this machine
+     */
+    Optional<RunnerSettings> runner(String box, String identity, BooleanSupplier onLoopback) throws IOException {
         if (Stream.of(command != null, driver != null, demo)
                         .filter(given -> given)
                         .count()
@@ -152,6 +157,14 @@ final class AppOptions {
             List.of("prlimit", "setpriv").forEach(tool -> program("util-linux, which --app-command needs", tool));
             program = program("--app-command", command);
             appUser = appUser(program);
+            if (appUser != null
+                    && appUser.kind() == AppUser.Kind.GROUP_PER_APP
+                    && !allowSharedUser
+                    && !onLoopback.getAsBoolean()) {
+                throw new IllegalArgumentException("only root can run " + program + ", so apps would run as root, and"
+                        + " could read and change each other's files and the agent's. Let every user enter its folders"
+                        + " and execute it, or if the apps are as trusted as root, add --allow-shared-user");
+            }
             cgroup = DelegatedCgroup.claim().map(Path::toString).orElse(null);
         } else {
             program = program("--app-driver", Objects.requireNonNull(driver));

@@ -2,14 +2,18 @@ package lamplighter.box;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.Priority;
@@ -123,7 +127,7 @@ final class BoxOptions {
             if (healthInterval.isZero()) {
                 throw new IllegalArgumentException("--health-interval must be more than zero");
             }
-            Optional<RunnerSettings> runner = apps.runner(name, identity());
+            Optional<RunnerSettings> runner = apps.runner(name, identity(), this::isOnLoopback);
             wakes.check(runner.isPresent());
             runner.ifPresent(this::checkPriority);
             makeDataFolder();
@@ -131,6 +135,19 @@ final class BoxOptions {
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), e.getMessage(), e);
         }
+    }
+
+    private boolean isOnLoopback() {
+        URI endpoint = bucket.config().endpoint();
+        return endpoint != null
+                && Stream.of(
+                                listen.host(),
+                                Objects.requireNonNullElse(advertise, listen).host(),
+                                endpoint.getHost())
+                        .map(host -> host.equals("localhost")
+                                ? NetUtil.LOCALHOST
+                                : NetUtil.createInetAddressFromIpAddressString(host))
+                        .allMatch(address -> address != null && address.isLoopbackAddress());
     }
 
     private void checkPriority(RunnerSettings runner) {

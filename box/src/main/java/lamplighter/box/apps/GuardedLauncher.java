@@ -62,7 +62,7 @@ public final class GuardedLauncher implements Launcher {
         environment.put("LAMPLIGHTER_GENERATION", Long.toString(tenure.generation()));
         environment.put("LAMPLIGHTER_STATE_URL", stateApi.url());
         environment.put("LAMPLIGHTER_STATE_TOKEN", token);
-        int id = guard.start(app, port.port(), environment, new Runner.Listener() {
+        int id = guard.start(tenure.lifeOf(app), port.port(), environment, new Runner.Listener() {
             @Override
             public void started(int run, String address) {
                 listener.started(run, address);

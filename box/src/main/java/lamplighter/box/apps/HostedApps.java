@@ -11,6 +11,7 @@ import java.util.function.Function;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.protocol.catalog.AppName;
 import lamplighter.protocol.membership.AppLoad;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
@@ -116,10 +117,10 @@ public final class HostedApps implements Apps {
     }
 
     @Override
-    public void prepare(String app) {
+    public void prepare(String app, AppLife.Source life) {
         Preparer preparer = factory.preparer();
         if (preparer != null && AppName.isValid(app)) {
-            traffic.execute(() -> preparer.prepare(app));
+            traffic.execute(() -> preparer.prepare(app, life));
         }
     }
 

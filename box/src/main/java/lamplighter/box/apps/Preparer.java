@@ -5,11 +5,12 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 
@@ -31,13 +32,13 @@ public final class Preparer {
     @FunctionalInterface
     public interface Step {
         /** Must not block. Later, on the traffic thread and within a time limit, {@code ended} gets any failure. */
-        void run(String app, Consumer<Optional<String>> ended);
+        void run(String app, AppLife.Source life, Consumer<Optional<String>> ended);
     }
 
     private final Step step;
     private final Duration headStart;
     private final Scheduler traffic;
-    private final SequencedSet<String> queued = new LinkedHashSet<>();
+    private final SequencedMap<String, AppLife.Source> queued = new LinkedHashMap<>();
     private final Set<String> running = new HashSet<>();
     private final Set<String> awake = new HashSet<>();
 
@@ -52,9 +53,9 @@ public final class Preparer {
         return headStart;
     }
 
-    void prepare(String app) {
+    void prepare(String app, AppLife.Source life) {
         if (!running.contains(app) && !awake.contains(app) && queued.size() < MOST_QUEUED) {
-            queued.add(app);
+            queued.put(app, life);
             runQueued();
         }
     }
@@ -74,10 +75,11 @@ public final class Preparer {
 
     private void runQueued() {
         while (running.size() < MOST_AT_ONCE && !queued.isEmpty()) {
-            String app = queued.removeFirst();
+            var next = queued.pollFirstEntry();
+            String app = next.getKey();
             LocalTick began = traffic.now();
             running.add(app);
-            step.run(app, failure -> {
+            step.run(app, next.getValue(), failure -> {
                 running.remove(app);
                 long millis = traffic.now().since(began).toMillis();
                 failure.ifPresentOrElse(

@@ -3,12 +3,12 @@ package lamplighter.box.embed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import lamplighter.box.apps.Launcher;
@@ -29,7 +29,7 @@ final class InProcessLauncher implements Launcher {
     private final Executor traffic;
     private final Duration stopTimeout;
 
-    private final Map<Integer, EmbeddedRun> runs = new HashMap<>();
+    private final Map<Integer, EmbeddedRun> runs = new ConcurrentHashMap<>();
 
     /** Only the box knows it, so no other program on the machine gets past the gate by calling an app's port. */
     private final String key = UUID.randomUUID().toString();
@@ -44,7 +44,7 @@ final class InProcessLauncher implements Launcher {
     }
 
     static Preparer.Step preparing(EmbeddedApp.Prepare step, Duration timeout, Executor traffic) {
-        return (app, ended) -> {
+        return (app, _, ended) -> {
             var outcome = new CompletableFuture<Optional<String>>();
             Thread thread = Thread.ofVirtual().name("prepare " + app).start(() -> {
                 try {
@@ -79,6 +79,11 @@ final class InProcessLauncher implements Launcher {
             });
         });
         return OptionalInt.of(run);
+    }
+
+    /** Any thread may ask. */
+    boolean hasExitingRun() {
+        return runs.values().stream().anyMatch(EmbeddedRun::isExiting);
     }
 
     @Override

@@ -24,6 +24,7 @@ import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.box.process.SecondFreeze;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -165,7 +166,7 @@ public final class GuardLink {
     }
 
     /** Returns the id of the new run. The listener is never called from within. */
-    public int start(String app, int port, Map<String, String> environment, Runner.Listener listener) {
+    public int start(AppLife life, int port, Map<String, String> environment, Runner.Listener listener) {
         do {
             lastRun = (lastRun + 1) % Run.ID_LIMIT;
         } while (runs.containsKey(lastRun));
@@ -174,7 +175,7 @@ public final class GuardLink {
         }
         Run run;
         try {
-            run = new Run(lastRun, app, port, requireNonNull(runner).asAppUser(app), environment);
+            run = new Run(lastRun, life.app(), port, requireNonNull(runner).asAppUser(life), environment);
         } catch (IOException e) {
             return neverStarts(lastRun, listener, "could not be given a user: " + e);
         }

@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import lamplighter.protocol.ownership.AppLife;
 
 /**
  * Whom apps run as, under an agent that is root.
@@ -28,6 +29,9 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
     private static final int IDS = 1 << 27;
     private static final int IDS_FROM_A_BASE = 1 << 16;
     private static final Pattern RANGE = Pattern.compile("([1-9][0-9]{0,8})\\+([1-9][0-9]{0,8})?");
+
+    private static final String NO_GROUPS = "--clear-groups";
+    private static final boolean HAS_EVERY_GROUP = hasEveryGroup();
 
     /** How the two ids become a run's. */
     public enum Kind {
@@ -71,6 +75,14 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
                 + " read and execute " + program + ", or if this container lacks such ids, give --app-user");
     }
 
+    private static boolean hasEveryGroup() {
+        try {
+            return Files.readString(Path.of("/proc/self/gid_map")).strip().matches("0 +0 +4294967295");
+        } catch (IOException withoutUserNamespaces) {
+            return true;
+        }
+    }
+
     private static AppUser shared(String uid, String gid) {
         return new AppUser(Kind.SHARED, Integer.parseInt(uid), Integer.parseInt(gid), 1, "");
     }
@@ -86,7 +98,7 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
     }
 
     private boolean canRun(String program) throws IOException {
-        var line = new ArrayList<>(commandLine(uid));
+        var line = new ArrayList<>(commandLine(uid, NO_GROUPS));
         line.addAll(List.of("/bin/sh", "-c", "test -x \"$0\"", program));
         var check = new ProcessBuilder(line).redirectError(Redirect.DISCARD);
         check.environment().keySet().retainAll(List.of("PATH"));
@@ -98,13 +110,18 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
         return kind == Kind.GROUP_PER_APP || (kind == Kind.SHARED && uid == 0);
     }
 
-    /** The start of a command line that executes the rest under that app's ids, for good. */
-    List<String> commandLine(String app) throws IOException {
+    /**
+     * The start of a command line that executes the rest under that app's ids, for good.
+     *
+     * @param boxGroup its one supplementary group, unless this is a container that may lack such an id
+     */
+    List<String> commandLine(AppLife life, int boxGroup) throws IOException {
+        String groups = HAS_EVERY_GROUP ? "--groups=" + boxGroup : NO_GROUPS;
         if (kind == Kind.SHARED) {
-            return commandLine(uid);
+            return commandLine(uid, groups);
         }
-        AppIds.Id id = new AppIds(Path.of(records), uid, count).of(app);
-        var line = new ArrayList<>(commandLine(id.value()));
+        AppIds.Id id = new AppIds(Path.of(records), uid, count).of(life);
+        var line = new ArrayList<>(commandLine(id.value(), groups));
         if (id.isNew()) {
             // The app's own process waits for the disk, since the caller's thread carries every app's requests.
             line.addAll(0, List.of("/bin/sh", "-c", "command -p sync -- \"$0\" && exec \"$@\"", records));
@@ -112,8 +129,8 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
         return line;
     }
 
-    private List<String> commandLine(int id) {
-        var line = new ArrayList<>(List.of("setpriv", "--clear-groups", "--no-new-privs"));
+    private List<String> commandLine(int id, String groups) {
+        var line = new ArrayList<>(List.of("setpriv", groups, "--no-new-privs"));
         line.addAll(
                 switch (kind) {
                     case SHARED -> List.of("--reuid=" + id, "--regid=" + gid);

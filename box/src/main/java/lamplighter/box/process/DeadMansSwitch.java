@@ -28,13 +28,17 @@ final class DeadMansSwitch {
      * that cannot fork exits, and then does the same slowly, by itself.
      */
     private static final String KILL_MARKED = """
-            lowest=$2 highest=$3
+            lowest=$2 highest=$3 group=$4
             marked() {
-              grep -sH '^Max file locks *[0-9]' /proc/[0-9]*/limits |
-                while IFS='/ ' read -r _ _ pid _ _ _ _ mark _; do
-                  [ "$mark" -ge "$lowest" ] && [ "$mark" -le "$highest" ] && read -r stat <"/proc/$pid/stat" &&
-                    set -- ${stat##*) } && echo "${20} $pid"
-                done | sort -k1,1nr -k2,2nr | cut -d' ' -f2
+              {
+                grep -sH '^Max file locks *[0-9]' /proc/[0-9]*/limits |
+                  while IFS='/ ' read -r _ _ pid _ _ _ _ mark _; do
+                    [ "$mark" -ge "$lowest" ] && [ "$mark" -le "$highest" ] && echo "$pid"
+                  done
+                grep -slw "^Groups:.*[[:space:]]$group" /proc/[0-9]*/status | cut -d/ -f3
+              } | while read -r pid; do
+                read -r stat <"/proc/$pid/stat" && set -- ${stat##*) } && echo "${20} $pid"
+              done | sort -u -k1,1nr -k2,2nr | cut -d' ' -f2
             }
             marked_without_a_fork() {
               pids=
@@ -43,6 +47,9 @@ final class DeadMansSwitch {
                   [ "$what" = locks ] && [ "$mark" -ge "$lowest" ] && [ "$mark" -le "$highest" ] &&
                     pids="${folder#/proc/} $pids"
                 done <"$folder/limits"
+                while read -r what first _; do
+                  [ "$what $first" = "Groups: $group" ] && pids="${folder#/proc/} $pids"
+                done <"$folder/status"
               done
             }
             marked_quickly() { pids=$(marked) || exit; }
@@ -122,8 +129,9 @@ final class DeadMansSwitch {
         command.environment().keySet().removeIf(name -> !name.equals("PATH"));
     }
 
-    static DeadMansSwitch ofMarks(RunnerSettings settings, long lowest, long highest) {
-        return new DeadMansSwitch(KILL_MARKED, settings, Long.toString(lowest), Long.toString(highest));
+    static DeadMansSwitch ofMarks(RunnerSettings settings, long lowest, long highest, int group) {
+        return new DeadMansSwitch(
+                KILL_MARKED, settings, Long.toString(lowest), Long.toString(highest), Integer.toString(group));
     }
 
     static DeadMansSwitch ofCgroups(RunnerSettings settings, Path root) {

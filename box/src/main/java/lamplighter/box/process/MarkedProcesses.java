@@ -28,9 +28,12 @@ import lamplighter.box.process.Linux.Signal;
  * <p>A run's first process gets a <em>mark</em> as its hard limit on file locks, which Linux has not enforced since
  * 2.4.25. The kernel copies it through fork and exec, a new session, a new parent, a new user and an emptied
  * environment, and it outlives both agent and guard. The mark is a set bit, 38 bits that stand for the box, and the 24
- * bits of the run's id. A process without one of this box's marks is never signalled.
+ * bits of the run's id. A process that is not marked as this box's is never signalled.
  *
  * <p>The box's bits depend on its network namespace, since one endpoint may be two fleets' stores in two namespaces.
+ *
+ * <p>A process can lower its limit. {@link EscapedProcesses} finds it by descent, which ends with agent and guard. So the
+ * apps of a root agent are also in a group that stands for the box, which they cannot leave. It marks them as leftovers.
  */
 final class MarkedProcesses implements Enclosure {
     private static final Pattern LOCK_LIMIT = Pattern.compile("Max file locks +\\S+ +([0-9]{19}) ");
@@ -39,12 +42,19 @@ final class MarkedProcesses implements Enclosure {
     private static final long VANISHED = 1;
     private static final int MAX_PASSES = 20;
 
+    /** The 2^26 ids from here follow those of {@link AppUser}. */
+    private static final int FIRST_GROUP = 0x7800_0000;
+
+    /** For a process that has only the group. No run has this id. */
+    private static final int UNKNOWN_RUN = -1;
+
     private final Linux linux = new Linux();
     private final long boxBits;
 
     /** Agents up to 0.4.0 left the namespace out, and their leftovers count where the process shares ours. */
     private final long plainBoxBits;
 
+    private final int group;
     private final boolean appsAreRoot;
 
     MarkedProcesses(String boxIdentity, boolean appsAreRoot) {
@@ -52,6 +62,11 @@ final class MarkedProcesses implements Enclosure {
         linux.checkSignals();
         boxBits = bitsFor(boxIdentity + ProcessStat.ownNetwork());
         plainBoxBits = bitsFor(boxIdentity);
+        group = groupOf(boxIdentity);
+    }
+
+    static int groupOf(String boxIdentity) {
+        return FIRST_GROUP + (int) ((bitsFor(boxIdentity + ProcessStat.ownNetwork()) >>> 24) % (1 << 26));
     }
 
     private static long bitsFor(String boxIdentity) {
@@ -102,7 +117,7 @@ final class MarkedProcesses implements Enclosure {
 
     @Override
     public DeadMansSwitch deadMansSwitch(RunnerSettings settings) {
-        return DeadMansSwitch.ofMarks(settings, markOf(0), markOf(Run.ID_LIMIT - 1));
+        return DeadMansSwitch.ofMarks(settings, markOf(0), markOf(Run.ID_LIMIT - 1), group);
     }
 
     /**
@@ -152,7 +167,11 @@ final class MarkedProcesses implements Enclosure {
             throws IOException {
         long mark = readMark(pid);
         if ((mark & ~RUN_BITS) != boxBits) {
-            return mark == VANISHED;
+            boolean isLeftOver = signalForRun.apply(UNKNOWN_RUN) == Signal.KILL && ProcessStat.isInGroup(pid, group);
+            if (isLeftOver) {
+                runsToEnd.put(pid, UNKNOWN_RUN);
+            }
+            return isLeftOver || mark == VANISHED;
         }
         int run = (int) (mark & RUN_BITS);
         Signal signal = signalForRun.apply(run);
@@ -184,7 +203,8 @@ final class MarkedProcesses implements Enclosure {
     private boolean send(int pid, int run, Signal signal) {
         // Pin the process and only then trust its mark: its id could have been reused since the first look.
         try (var process = linux.open(pid).orElse(null)) {
-            if (readMark(pid) != markOf(run) || (process != null && process.hasExited())) {
+            boolean isOurs = run == UNKNOWN_RUN ? ProcessStat.isInGroup(pid, group) : readMark(pid) == markOf(run);
+            if (!isOurs || (process != null && process.hasExited())) {
                 return false;
             }
             if (process != null) {

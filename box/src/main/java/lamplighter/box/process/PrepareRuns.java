@@ -1,5 +1,6 @@
 package lamplighter.box.process;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.time.Scheduler;
 
 /**
@@ -54,6 +56,11 @@ public final class PrepareRuns {
         var done = new CompletableFuture<Void>();
         scheduler.execute(() -> runner.killLeftovers(() -> done.complete(null)));
         return done;
+    }
+
+    /** As {@link RunnerSettings#asAppUser}, with the steps' own mark. */
+    public List<String> asAppUser(AppLife life) throws IOException {
+        return settings.asAppUser(life);
     }
 
     /** From any thread. The step gets no port, generation or token. Completes with how it failed, if it did. */

@@ -49,6 +49,17 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
                 (Long.parseLong(fields[6]) & PF_EXITING) != 0));
     }
 
+    /** Whether that is one of its supplementary groups. False if it is gone. */
+    static boolean isInGroup(int pid, int group) {
+        try {
+            return Files.readAllLines(Path.of("/proc", Integer.toString(pid), "status"), ISO_8859_1).stream()
+                    .anyMatch(line -> line.startsWith("Groups:")
+                            && List.of(line.split("\\s")).contains(Integer.toString(group)));
+        } catch (IOException gone) {
+            return false;
+        }
+    }
+
     /** The children that one thread started or was given. Empty if it is gone, or the kernel does not show them. */
     static List<Integer> children(Path thread) {
         try {

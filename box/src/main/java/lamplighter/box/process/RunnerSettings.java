@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,8 @@ public record RunnerSettings(
     }
 
     /** The start of a command line that executes the rest as that app's user. In the agent only. */
-    public List<String> asAppUser(String app) throws IOException {
-        return user == null ? List.of() : user.commandLine(app);
+    public List<String> asAppUser(AppLife life) throws IOException {
+        return user == null ? List.of() : user.commandLine(life, MarkedProcesses.groupOf(identity));
     }
 
     /** Readies the guard's process to watch over these apps, and says how it will. */

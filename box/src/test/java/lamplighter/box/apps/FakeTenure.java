@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import lamplighter.protocol.box.Gate;
 import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.ownership.Tenure;
 
 /** Slot 1 at generation 5, and the gate in front of it. The test decides on the lease and on each commit. */
@@ -46,6 +47,11 @@ final class FakeTenure implements Tenure {
     @Override
     public byte[] state(String app) {
         return states.get(app);
+    }
+
+    @Override
+    public AppLife lifeOf(String app) {
+        return new AppLife(app, "c", 0, slot(), 0, 0, 0, false);
     }
 
     @Override

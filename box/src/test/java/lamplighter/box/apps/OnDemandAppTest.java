@@ -188,8 +188,8 @@ class OnDemandAppTest {
     @Test
     void anAppStartsOnlyAfterItsPrepareStepHasEndedEvenInFailure() throws Exception {
         var preparing = new CompletableFuture<Consumer<Optional<String>>>();
-        fixture.prepare = (_, ended) -> preparing.complete(ended);
-        fixture.open().apps.prepare("shop");
+        fixture.prepare = (_, _, ended) -> preparing.complete(ended);
+        fixture.open().apps.prepare("shop", CompletableFuture::new);
         var ended = preparing.get();
         var request = fixture.get("shop");
         assertThat(fixture.get("blog").get().body()).isEqualTo("run 1");

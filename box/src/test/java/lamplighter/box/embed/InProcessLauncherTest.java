@@ -62,7 +62,7 @@ class InProcessLauncherTest {
         };
 
         InProcessLauncher.preparing(endless, Duration.ofMillis(50), Runnable::run)
-                .run("shop", outcome::complete);
+                .run("shop", CompletableFuture::new, outcome::complete);
 
         assertThat(outcome.get()).contains("did not finish in time");
         interrupted.await();

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import lamplighter.protocol.ownership.AppLife;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,12 +21,14 @@ class AppIdsTest {
         var names = List.of("a.test", "b.test", "c.test", "d.test", "e.test", "f.test", "g.test", "h.test");
         var given = new HashMap<String, Integer>();
         for (String name : names) {
-            given.put(name, new AppIds(records, 100, names.size()).of(name).value());
+            given.put(
+                    name, new AppIds(records, 100, names.size()).of(life(name)).value());
         }
 
         assertThat(given.values()).containsExactlyInAnyOrder(100, 101, 102, 103, 104, 105, 106, 107);
         for (String name : names.reversed()) {
-            assertThat(new AppIds(records, 100, names.size()).of(name).value()).isEqualTo(given.get(name));
+            assertThat(new AppIds(records, 100, names.size()).of(life(name)).value())
+                    .isEqualTo(given.get(name));
         }
     }
 
@@ -32,15 +36,62 @@ class AppIdsTest {
     void aNewRecordIsSyncedByTheAppsOwnProcess() throws IOException {
         AppUser user = AppUser.parse("200000+", records);
 
-        assertThat(String.join(" ", user.commandLine("shop.test"))).matches(".* sync .*" + records + " setpriv .*");
-        assertThat(user.commandLine("shop.test")).startsWith("setpriv");
+        assertThat(String.join(" ", user.commandLine(life("shop.test"), 7)))
+                .matches(".* sync .*" + records + " setpriv .*");
+        assertThat(user.commandLine(life("shop.test"), 7)).startsWith("setpriv");
     }
 
     @Test
     void noIdIsGivenTwiceWhenTheyRunOut() throws IOException {
         var ids = new AppIds(records, 100, 1);
-        ids.of("shop.test");
+        ids.of(life("shop.test"));
 
-        assertThatIOException().isThrownBy(() -> ids.of("blog.test")).withMessageContaining("are recorded");
+        assertThatIOException().isThrownBy(() -> ids.of(life("blog.test"))).withMessageContaining("are recorded");
+    }
+
+    @Test
+    void eachAppOfANameHasItsOwnIdAndKeepsIt() throws IOException {
+        var ids = new AppIds(records, 100, 1000);
+        int first = ids.of(life("shop")).value();
+        int second = ids.of(successor(5)).value();
+        int third = ids.of(successor(9)).value();
+
+        assertThat(List.of(first, second, third)).doesNotHaveDuplicates();
+        assertThat(ids.of(successor(9))).isEqualTo(new AppIds.Id(third, false));
+        assertThat(ids.of(new AppLife("shop", "imported", 0, 1, 0, 0, 0, false)).value())
+                .isNotIn(first, second);
+    }
+
+    @Test
+    void withNoRecordOnlyASuccessorThatOlderReleasesNeverRanLeavesTheIdOfItsName() throws IOException {
+        int ofTheName = onANewMachine(life("shop"));
+
+        assertThat(onANewMachine(new AppLife("shop", "c", 0, 1, 5, 5, 0, false)))
+                .isEqualTo(ofTheName);
+        assertThat(onANewMachine(successor(5))).isNotEqualTo(ofTheName);
+    }
+
+    @Test
+    void anIdThatWasFreedAndGivenAwayIsNotTakenBack() throws IOException {
+        var ids = new AppIds(records, 100, 1);
+        ids.of(life("shop"));
+        Files.delete(records.resolve("100"));
+        ids.of(life("shop2"));
+
+        assertThatIOException().isThrownBy(() -> ids.of(life("shop")));
+    }
+
+    private int onANewMachine(AppLife life) throws IOException {
+        return new AppIds(Files.createTempDirectory(records, ""), 100, 1 << 20)
+                .of(life)
+                .value();
+    }
+
+    private static AppLife life(String app) {
+        return new AppLife(app, "c", 0, 1, 0, 0, 0, false);
+    }
+
+    private static AppLife successor(long deleted) {
+        return new AppLife("shop", "c", 0, 1, deleted, deleted, 0, true);
     }
 }

@@ -110,6 +110,38 @@ class AppUsersIT {
         assertThat(box.process().exitValue()).isEqualTo(2);
     }
 
+    @Test
+    void theNextAppOfADeletedAppsNameGetsAnotherUserAndItsNeighbourKeepsItsOwn() {
+        String[] flags = probe.boxFlags("--app-user-dir=" + dir.resolve("users"));
+        Daemon box = cluster.box("a", flags);
+        List<Integer> users = APPS.stream().map(this::userOf).toList();
+        cluster.box("b", probe.boxFlags("--app-user-dir=" + dir.resolve("another-machine")));
+        cluster.awaitSettled(2);
+        assertThat(box.terminate()).isZero();
+
+        cluster.ok("apps", "delete", APPS.getFirst());
+        cluster.ok("hosts", "add", APPS.getFirst());
+        assertThat(userOf(APPS.getFirst())).isNotIn(users);
+        cluster.box("a", flags);
+        cluster.awaitSettled(2);
+        cluster.ok("drain", "b");
+
+        assertThat(userOf(APPS.getFirst())).isNotIn(users);
+        assertThat(userOf(APPS.getLast())).isEqualTo(users.getLast());
+    }
+
+    @Test
+    void aBoxThatOtherMachinesMayReachDoesNotRunAppsAsRootUnlessAsked() throws IOException {
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
+
+        Daemon box = cluster.boxUnder(
+                List.of("env", "LAMPLIGHTER_ALLOW_SHARED_USER="), "a", probe.boxFlags("--advertise=box.invalid:7000"));
+
+        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+        assertThat(box.log()).contains("apps would run as root", "add --allow-shared-user");
+        assertThat(box.process().exitValue()).isEqualTo(2);
+    }
+
     private int userOf(String app) {
         JsonNode answer = edge.served(app);
         return answer.path("uid").asInt();

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A box ends every process that is its own, and no other. */
 @Timeout(300)
@@ -72,23 +74,61 @@ class LeftoversIT {
 
     @Test
     void aProcessThatShedsItsMarkAsTheGuardDiesIsKilledByTheAgent() throws IOException {
+        Daemon box = cluster.box("a", sheddingApp());
+        long escaped = shedWhileNobodyLooks(box);
+
+        DriverIT.guardOf(box).destroyForcibly();
+        box.signal("CONT");
+
+        Probe.awaitGone(List.of(escaped));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itIsKilledThoughAgentAndGuardDieTogether(boolean andTheirShell) throws IOException {
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can give its apps a group");
+        String[] flags = sheddingApp();
+        Daemon box = cluster.box("a", flags);
+        long escaped = shedWhileNobodyLooks(box);
+        ProcessHandle guard = DriverIT.guardOf(box);
+
+        if (andTheirShell) {
+            guard.children()
+                    .filter(child -> List.of(child.info().arguments().orElse(new String[0]))
+                            .contains("dead-mans-switch"))
+                    .findFirst()
+                    .orElseThrow()
+                    .destroyForcibly();
+        }
+        box.kill();
+        guard.destroyForcibly();
+        if (andTheirShell) {
+            cluster.box("a", flags);
+        }
+
+        try {
+            Probe.awaitGone(List.of(escaped));
+        } finally {
+            ProcessHandle.of(escaped).ifPresent(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    private String[] sheddingApp() throws IOException {
         Path app = script("app", """
-                (until [ -e go ]; do sleep 0.05; done; exec prlimit --locks=9:9 sh -c 'echo $$ >escaped; exec sleep 600') &
+                (until [ -e go ]; do sleep 0.05; done; exec prlimit --locks=9:9 setsid sh -c 'echo $$ >escaped; exec sleep 600') &
                 exec ./probe.py
                 """);
         String[] flags = probe.boxFlags();
         flags[0] = "--app-command=" + app;
-        Daemon box = cluster.box("a", flags);
+        return flags;
+    }
+
+    /** Leaves agent and guard stopped. */
+    private long shedWhileNobodyLooks(Daemon box) throws IOException {
         edge.served("shop.test");
-        ProcessHandle guard = DriverIT.guardOf(box);
-        Daemon.signal("STOP", List.of(box.process().toHandle(), guard));
+        Daemon.signal("STOP", List.of(box.process().toHandle(), DriverIT.guardOf(box)));
         Files.createFile(dir.resolve("go"));
-        long escaped = pidIn("escaped");
-
-        guard.destroyForcibly();
-        box.signal("CONT");
-
-        Probe.awaitGone(List.of(escaped));
+        return pidIn("escaped");
     }
 
     @Test

@@ -56,7 +56,7 @@ public interface Apps {
     }
 
     /** This box expects to inherit the app, and may fetch its code and data. Nothing may be started. */
-    default void prepare(String app) {}
+    default void prepare(String app, AppLife.Source life) {}
 
     /** The apps that are in trouble or awake, and {@linkplain AppLoad#worthListing worth listing}. */
     default List<AppLoad> load() {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param order what an operator wants done at the next claim
  * @param cause why it last changed hands, and {@code since} when
  * @param purged for each app deleted lately, the catalog version of its deletion, so that a rival deletion does not purge
- *     it again
+ *     it again, and so that the next app of its name is not taken for it
  * @param restarts apps that an operator wants restarted, each with the write that asked; the owner removes them once done
  * @param failedOn for each app that does not start, the boxes that have given the slot away for it
  * @param awaits earlier owners that may still have been riding out an outage when the slot was claimed
@@ -57,13 +57,12 @@ public record Binding(
         SortedMap<String, List<String>> failedOn,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        List<Owner> awaits) {
+        List<Owner> awaits,
+
+        @Nullable PurgeHistory purgeHistory) {
 
     public static final String PREFIX = "apps/";
     public static final int MAX_STATE_BYTES = 4096;
-
-    /** A deletion checks the catalog before it orders a purge, so only those that are still running need an entry. */
-    private static final int PURGES_KEPT = 32;
 
     /**
      * An operator's request. The owner answers it with a handover, so operators never take a binding (rule 9).
@@ -113,7 +112,8 @@ public record Binding(
                 purged,
                 new TreeMap<>(),
                 new TreeMap<>(),
-                List.of());
+                List.of(),
+                null);
     }
 
     public static String key(int slot) {
@@ -157,7 +157,8 @@ public record Binding(
                 purged,
                 restarts,
                 failedOn,
-                awaits);
+                awaits,
+                purgeHistory);
     }
 
     /** Asks the owner to restart one app. New code may start where the old did not, so its failures are forgotten. */
@@ -180,7 +181,8 @@ public record Binding(
                 purged,
                 asked,
                 failures,
-                awaits);
+                awaits,
+                purgeHistory);
     }
 
     /** @param done as in {@link #restarts}; an app that was asked for again meanwhile stays */
@@ -201,7 +203,8 @@ public record Binding(
                 purged,
                 left,
                 failedOn,
-                awaits);
+                awaits,
+                purgeHistory);
     }
 
     /**
@@ -232,7 +235,11 @@ public record Binding(
                 "first placed",
                 now,
                 new TreeMap<>(),
-                purged);
+                purged,
+                new TreeMap<>(),
+                new TreeMap<>(),
+                List.of(),
+                purgeHistory);
     }
 
     /** Raises the generation, and carries out the order. */
@@ -240,12 +247,8 @@ public record Binding(
         Order due = order == null ? new Order(0, 0, new TreeMap<>()) : order;
         var kept = new TreeMap<>(states);
         kept.keySet().removeAll(due.purge().keySet());
-        var gone = new TreeMap<String, Long>();
-        purged.entrySet().stream()
-                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-                .limit(PURGES_KEPT)
-                .forEach(app -> gone.put(app.getKey(), app.getValue()));
-        gone.putAll(due.purge());
+        var gone = new TreeMap<>(purged);
+        PurgeHistory history = PurgeHistory.of(this).update(gone, due.purge());
         var failures = new TreeMap<>(failedOn);
         failures.keySet().removeAll(due.purge().keySet());
         long next = Math.max(issued(), Math.max(roster.floor(), due.floor())) + 1;
@@ -266,7 +269,8 @@ public record Binding(
                 gone,
                 new TreeMap<>(),
                 failures,
-                unconfirmed);
+                unconfirmed,
+                history);
     }
 
     /**
@@ -292,7 +296,8 @@ public record Binding(
                 purged,
                 restarts,
                 failures,
-                awaits);
+                awaits,
+                purgeHistory);
     }
 
     /** Whether this is a later version with the same owner and states: that write landed, and an operator amended it. */
@@ -321,6 +326,7 @@ public record Binding(
                 purged,
                 restarts,
                 failedOn,
-                awaits);
+                awaits,
+                purgeHistory);
     }
 }

@@ -3,6 +3,7 @@ package lamplighter.protocol.ownership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.operator.hosts.Commit;
+import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class Holding implements Tenure {
     private final SlotSpace space;
     private final Handover handover;
     private final LocalTick claimedAt;
+    private final RosterHead claimedUnder;
     private final StartFailures startFailures = new StartFailures();
 
     /** As in {@link Binding#restarts}: those begun, and those done that the binding does not show yet. */
@@ -84,6 +87,7 @@ public final class Holding implements Tenure {
         this.ownership = ownership;
         this.context = ownership.context();
         claimedAt = context.now();
+        claimedUnder = Objects.requireNonNull(ownership.follower().head());
         this.binding = binding;
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
@@ -128,6 +132,11 @@ public final class Holding implements Tenure {
     /** Whether the binding is still surely this box's, so that replies may leave. */
     public boolean isOwned() {
         return phase.compareTo(Phase.RELEASING) < 0;
+    }
+
+    @Override
+    public AppLife lifeOf(String app) {
+        return AppLife.of(app, binding, claimedUnder);
     }
 
     @Override

@@ -96,7 +96,7 @@ public final class Holdings {
         openSlots = new OpenSlots(context, this::claimIfOpen);
         reads = new SlotReads(context, follower, seen);
         commitConfirmer = new CommitConfirmer(budget.as(Priority.COMMIT), follower);
-        preparation = new Preparation(context, apps);
+        preparation = new Preparation(context, follower, apps);
         heirRequests = new HeirRequests(context, follower);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
         var _ = new BindingChecks(ownership, held);

@@ -24,6 +24,8 @@ public interface Tenure {
     /** Whether it admits requests. It stops before {@link Apps#kill}, for good, and for as long as {@link Apps#retire} takes. */
     boolean isOpen();
 
+    AppLife lifeOf(String app);
+
     /** The boxes that gave the slot away because the app did not start there, since it last started anywhere. */
     List<String> failedOn(String app);
 

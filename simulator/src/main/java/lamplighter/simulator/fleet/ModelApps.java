@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Lease;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
@@ -165,7 +166,7 @@ public final class ModelApps implements Apps {
     }
 
     @Override
-    public void prepare(String app) {
+    public void prepare(String app, AppLife.Source life) {
         prepared.add(app);
     }
 

@@ -107,14 +107,14 @@ class HostChangesTest {
     @Test
     void deletedAppsDoNotPileUpInTheirSlot() {
         var narrow = new TestCluster(1, 1);
-        narrow.add(TestCluster.numbered("a", 101));
+        narrow.add(TestCluster.numbered("a", 301));
         narrow.startBoxes("a");
 
-        for (int i = 0; i < 100; i++) {
+        for (int i = 0; i < 300; i++) {
             narrow.world.await(narrow.changes.deleteApp("a" + i + ".example"));
         }
 
-        assertThat(narrow.explain("a100.example").binding().purged()).hasSizeLessThan(50);
+        assertThat(narrow.explain("a300.example").binding().purged()).hasSizeLessThanOrEqualTo(257);
     }
 
     @Test
