@@ -31,6 +31,8 @@ final class EdgeSessions {
 
         Roster roster();
 
+        LocalTick rosterReadAt();
+
         /** Edges have ceased to reach this box, or reach it again. */
         void reachChanged();
 
@@ -252,8 +254,7 @@ final class EdgeSessions {
             long leaseMillis = context.now().isBefore(until)
                     ? Timings.surely(until.since(hintAt)).toMillis()
                     : 0;
-            long bucketAge =
-                    context.now().since(context.bucketHealth().answeredAt()).toMillis();
+            long bucketAge = context.now().since(source.rosterReadAt()).toMillis();
             link.send(new ToEdge.Word(
                     hint, leaseMillis, source.roster().epoch(), held, dropped, bucketAge, catalog.newest()));
         }

@@ -9,7 +9,6 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Scope;
-import lamplighter.protocol.bucket.RefusedWrites;
 import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.LinkListener;
@@ -253,8 +252,7 @@ final class Incarnation {
 
     /** A warden whose writes were refused seals nobody until several have landed, so it does not wait for its next beat. */
     private void probeWrites() {
-        RefusedWrites writes = context.bucketHealth().refusedWrites();
-        if (warden.isOn() && (writes.areLikely() || writes.areCommon())) {
+        if (warden.isOn() && context.bucketHealth().refusedWrites().areLikely()) {
             beatWriter.beatSoon();
         }
     }
@@ -356,6 +354,11 @@ final class Incarnation {
         @Override
         public Roster roster() {
             return follower.roster();
+        }
+
+        @Override
+        public LocalTick rosterReadAt() {
+            return follower.readAt();
         }
 
         @Override

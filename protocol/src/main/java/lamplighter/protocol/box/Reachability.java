@@ -64,6 +64,8 @@ final class Reachability {
                 || follower.unanswered().compareTo(BucketHealth.OUTAGE) > 0) {
             troubledAt = context.now();
         }
+        // A store throttles a prefix for everyone, so no heir could claim the slots that this box gave up.
+        troubledAt = troubledAt.orLater(context.bucketHealth().writeThrottledAt());
         return context.elapsed(troubledAt.orLater(runningSince).orLater(beats.steadySince()), LONGEST_RELEASE)
                 && holdings.cannotReleaseFor(LONGEST_RELEASE);
     }

@@ -90,8 +90,8 @@ final class RollCall {
 
     /** @param reach null from an edge that does not answer pings, and asks for the word every few seconds instead */
     void heard(String edge, ToBox.@Nullable Reach reach) {
-        quietUntil = context.now().plus(reach == null ? EdgeSessions.EDGE_SILENT : QUIET);
         if (reach == null || reach.works()) {
+            quietUntil = context.now().plus(reach == null ? EdgeSessions.EDGE_SILENT : QUIET);
             reaching.add(edge);
         }
         blamed |= reach != null && reach.blamed();

@@ -45,6 +45,7 @@ public final class BucketHealth {
     private double throttledShare;
     private double lastingThrottledShare;
     private LocalTick throttledAt = LocalTick.LONG_AGO;
+    private LocalTick writeThrottledAt = LocalTick.LONG_AGO;
     private LocalTick chokedAt = LocalTick.LONG_AGO;
     private LocalTick spellBegan = LocalTick.LONG_AGO;
     private LocalTick spellEnds = LocalTick.LONG_AGO;
@@ -111,6 +112,7 @@ public final class BucketHealth {
             return;
         }
         heard(access, now);
+        writeThrottledAt = access == Access.WRITE ? now : writeThrottledAt;
         if (access == Access.READ && readsThrottled++ == 0) {
             readsThrottledSince = now;
         }
@@ -122,6 +124,11 @@ public final class BucketHealth {
                 noteThrottling(now);
             }
         }
+    }
+
+    /** No box can resume or claim without the roster, so that is an outage of reads, whichever others are answered. */
+    public void rosterUnreadable(LocalTick now) {
+        readsReturnedAt = now;
     }
 
     /** One call has failed again and again for that long, whatever became of the others. */
@@ -223,6 +230,11 @@ public final class BucketHealth {
     /** Whether it has throttled in the last few seconds, even in a burst. Work that is only a precaution should stop. */
     public boolean throttledLately(LocalTick now) {
         return now.isBefore(throttledAt.plus(LATELY));
+    }
+
+    /** When it last throttled any write, as it may do for one prefix alone. */
+    public LocalTick writeThrottledAt() {
+        return writeThrottledAt;
     }
 
     /** Whether it is slow or throttling, as in a brown-out. */

@@ -18,6 +18,8 @@ public final class RefusedWrites {
     private static final int MIXED_RUNS = 3;
     private static final int VERDICTS_AFTER_A_MIX = 12;
 
+    private static final Duration READS_WELL_FOR = Duration.ofSeconds(5);
+
     /** Calls that were sent together may fail together. */
     private static final Duration LONGEST_BURST = Duration.ofSeconds(1);
 
@@ -30,6 +32,7 @@ public final class RefusedWrites {
     private LocalTick failedAt = LocalTick.LONG_AGO;
     private int verdicts;
     private int failedReads;
+    private LocalTick readFailedAt = LocalTick.LONG_AGO;
     private boolean likely;
     private LocalTick endedAt = LocalTick.LONG_AGO;
 
@@ -59,6 +62,20 @@ public final class RefusedWrites {
         return Integer.bitCount(outcomes & 0xFF) >= 2;
     }
 
+    /**
+     * For a node that has other reasons to doubt the bucket. Unless it has a long run of verdicts, or reads fail too, refusals
+     * count as likely until it has one.
+     *
+     * @return whether they do
+     */
+    public boolean demandVerdicts(LocalTick now) {
+        if (verdicts < VERDICTS_AFTER_A_MIX && readFailedAt.plus(READS_WELL_FOR).isBefore(now)) {
+            likely = true;
+            mixed = true;
+        }
+        return likely;
+    }
+
     public LocalTick failedAt() {
         return failedAt;
     }
@@ -69,8 +86,10 @@ public final class RefusedWrites {
 
     /** When reads fail as well they are the better measure, since a warden makes many more of them. */
     void read(boolean answered, LocalTick now) {
+        readFailedAt = answered ? readFailedAt : now;
         failedReads = answered ? 0 : failedReads + 1;
         if (failedReads > 1) {
+            outcomes = 0;
             end(now);
         }
     }

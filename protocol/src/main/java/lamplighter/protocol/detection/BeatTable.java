@@ -182,16 +182,27 @@ public final class BeatTable {
     }
 
     /**
-     * While many beats come late, or this node's own fail, each box has the longest lease in which to get one through. The deadlines have room for that,
-     * except after an outage or on a slow bucket.
+     * While beats are hard to get through, each box has the longest lease in which to do so. The deadlines have room for that,
+     * except after an outage.
      */
     LocalTick sparedUntil(BeatAge age) {
-        BucketHealth health = context.bucketHealth();
-        boolean hard = health.refusedWrites().areCommon()
-                || lateBeats.areCommonAmong(follower.roster().members().size());
-        return hard && !health.isSlow() && context.elapsed(health.readsReturnedAt(), Deadlines.KNOWN_AFTER_OUTAGE)
+        return beatsAreHard() && context.elapsed(context.bucketHealth().readsReturnedAt(), Deadlines.KNOWN_AFTER_OUTAGE)
                 ? age.seemsSince(context.now()).plus(Timings.LONGEST_LEASE)
                 : LocalTick.LONG_AGO;
+    }
+
+    /** Whether a seal that is due must wait for that, or for this node to find out that writes land. */
+    boolean spares(BeatAge age) {
+        return context.now().isBefore(sparedUntil(age))
+                || (beatsAreHard() && context.bucketHealth().refusedWrites().demandVerdicts(context.now()));
+    }
+
+    /** A slow bucket is left out. Leases stretch on one, and its deadlines have no room for more. */
+    private boolean beatsAreHard() {
+        BucketHealth health = context.bucketHealth();
+        return !health.isSlow()
+                && (health.refusedWrites().areCommon()
+                        || lateBeats.areCommonAmong(follower.roster().members().size()));
     }
 
     /** Whether the mark says that the box was beating long after this version was stamped, which has then been put back. */

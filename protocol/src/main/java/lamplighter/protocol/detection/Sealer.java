@@ -70,7 +70,7 @@ public final class Sealer {
                         // version that was long since replaced would land if the newer one had been deleted.
                         if (seal.witnessed() && context.elapsed(observed.seenAt, Timings.BEAT_SLACK)) {
                             scanner.read(observed);
-                        } else if (seal.witnessed() || !now.isBefore(table.sparedUntil(age))) {
+                        } else if (seal.witnessed() || !table.spares(age)) {
                             seal(observed, requireNonNull(observed.beat()), seal);
                         }
                     }

@@ -41,7 +41,7 @@ public sealed interface ToBox {
             @Nullable Reach reach) implements ToBox {}
 
     /**
-     * @param works whether this edge's requests get through to the box
+     * @param works whether this edge's requests get through to the box, and it has not turned unready for want of the bucket
      * @param blamed whether the {@link ReachReports}, as this edge last read them, blame the box
      */
     record Reach(boolean works, boolean blamed) {}

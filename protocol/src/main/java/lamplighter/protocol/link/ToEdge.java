@@ -23,7 +23,7 @@ public sealed interface ToEdge {
      * @param leaseMillis for how long after receiving that hint it may serve, or 0 if its lease is not running. The edge
      *     counts this from when it sent the hint, so a slow link buys no time.
      * @param epoch its roster's epoch
-     * @param bucketAgeMillis how long ago the bucket last answered it
+     * @param bucketAgeMillis how long ago it last read the roster
      * @param catalog the newest version of the catalog that any edge has told it of, or that it has read for one
      */
     record Word(

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadQueue {
 
     private static final int MOST_HOPEFUL = 64;
+
+    /** Half of the time after which a box that cannot read the roster calls itself unwell, or stops beating. */
+    private static final Duration UNREADABLE_AFTER = Timings.LONGEST_LEASE.dividedBy(2);
 
     private final Context context;
     private final Runnable read;
@@ -30,6 +34,7 @@ final class ReadQueue {
     }
 
     void readUnlessReading() {
+        noteIfUnreadable();
         if (readingSince == null) {
             begin();
         }
@@ -62,12 +67,20 @@ final class ReadQueue {
     }
 
     void finished() {
+        noteIfUnreadable();
         readingSince = null;
         List<Runnable> tasks = afterThis;
         afterThis = new ArrayList<>();
         tasks.forEach(Runnable::run);
         if (!afterNext.isEmpty()) {
             readUnlessReading();
+        }
+    }
+
+    /** Listings may work meanwhile, and a warden would then blame the boxes for what it cannot do itself. */
+    private void noteIfUnreadable() {
+        if (unanswered().compareTo(UNREADABLE_AFTER) > 0) {
+            context.bucketHealth().rosterUnreadable(context.now());
         }
     }
 

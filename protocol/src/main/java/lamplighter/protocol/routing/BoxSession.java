@@ -31,6 +31,9 @@ final class BoxSession {
     interface Listener {
         long catalogVersion();
 
+        /** Whether this edge has lost the bucket, and so gets no traffic. */
+        boolean isCutOff();
+
         /** Whether the edges' reports put the fault with this box. */
         boolean isBlamed(Member member);
 
@@ -241,7 +244,7 @@ final class BoxSession {
     }
 
     private ToBox.Reach reach() {
-        return new ToBox.Reach(!isFailing(), listener.isBlamed(member));
+        return new ToBox.Reach(!isFailing() && !listener.isCutOff(), listener.isBlamed(member));
     }
 
     private boolean isLinked() {

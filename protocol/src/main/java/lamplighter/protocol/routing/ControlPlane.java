@@ -243,6 +243,11 @@ public final class ControlPlane {
         }
 
         @Override
+        public boolean isCutOff() {
+            return staleness.level() != Staleness.Level.CURRENT;
+        }
+
+        @Override
         public boolean isBlamed(Member member) {
             return reach.blames(member);
         }

@@ -31,7 +31,7 @@ final class Staleness {
     private static final Duration CUT_OFF_AFTER = Duration.ofSeconds(15);
 
     private static final Duration OUTDATED_AFTER = Duration.ofSeconds(30);
-    /** Boxes beat more often than this. A longer gap in their answers was an outage, and the count starts again. */
+    /** Some box reads the roster more often than this. A longer gap in their answers was an outage, and the count starts again. */
     private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
 
     private static final Duration QUERY_GAP = Duration.ofSeconds(1);

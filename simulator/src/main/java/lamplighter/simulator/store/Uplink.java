@@ -3,6 +3,8 @@ package lamplighter.simulator.store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +18,13 @@ public final class Uplink {
     record Holdup(String point, Duration request, Duration reply, long until) {}
 
     private final List<Holdup> holdups = new ArrayList<>();
+    private final Map<String, Long> throttledUntil = new TreeMap<>();
     private final World world;
     private final String name;
     private long roundTrip;
     private long cutUntil;
     private long rejectedUntil;
     private long rosterForbiddenUntil;
-    private long readsThrottledUntil;
     private long uselessUntil;
 
     public Uplink(World world, String name, Duration roundTrip) {
@@ -52,9 +54,9 @@ public final class Uplink {
         rosterForbiddenUntil = Math.max(rosterForbiddenUntil, world.now() + length.toNanos());
     }
 
-    /** The store throttles every read of this machine's, and takes its writes. */
-    public void throttleReads(Duration length) {
-        readsThrottledUntil = Math.max(readsThrottledUntil, world.now() + length.toNanos());
+    /** For a time, the store throttles every request that begins with the point, such as {@code put apps/}. */
+    public void throttle(String point, Duration length) {
+        throttledUntil.merge(point, world.now() + length.toNanos(), Math::max);
         uselessFor(length);
     }
 
@@ -87,8 +89,10 @@ public final class Uplink {
         return world.now() < cutUntil;
     }
 
-    boolean throttles(Call call) {
-        return world.now() < readsThrottledUntil && call != Call.PUT && call != Call.DELETE;
+    boolean throttles(String point) {
+        return !throttledUntil.isEmpty()
+                && throttledUntil.entrySet().stream()
+                        .anyMatch(spell -> world.now() < spell.getValue() && point.startsWith(spell.getKey()));
     }
 
     boolean rejects(String point) {

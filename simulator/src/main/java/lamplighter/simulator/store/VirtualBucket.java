@@ -143,7 +143,7 @@ final class VirtualBucket implements Bucket {
                 fail(store.refusalLatency(), refusal);
                 return;
             }
-            if (uplink.throttles(call) || !store.admitsOneMore()) {
+            if (uplink.throttles(point) || !store.admitsOneMore()) {
                 world.counters().add(Load.THROTTLED);
                 fail(store.refusalLatency(), SLOW_DOWN);
                 return;

@@ -18,7 +18,7 @@ class DeafHeirTest extends Incident {
 
     @Test
     void soItDoesWhenItsReadsAloneAreThrottled() {
-        anotherHeirTakesOverFrom(deaf -> deaf.uplink().throttleReads(FOR_GOOD));
+        anotherHeirTakesOverFrom(deaf -> deaf.uplink().throttle("get ", FOR_GOOD));
     }
 
     private void anotherHeirTakesOverFrom(Consumer<BoxMachine> deafen) {

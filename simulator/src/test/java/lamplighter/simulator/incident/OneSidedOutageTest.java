@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
@@ -92,7 +93,7 @@ class OneSidedOutageTest extends Incident {
     void aBoxWhoseReadsAloneAreThrottledAfterALapseLosesItsSlotsInTime() {
         open(6, 1);
         BoxMachine deaf = owner();
-        deaf.uplink().throttleReads(FOR_GOOD);
+        deaf.uplink().throttle("get ", FOR_GOOD);
         deaf.uplink().cut(seconds(25));
         fleet.store().goAway(seconds(25), false);
         runFor(25);
@@ -119,6 +120,43 @@ class OneSidedOutageTest extends Incident {
             fleet.store().refuse(READ, UNAVAILABLE, 1, seconds(90));
             runFor(90);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 50", "10, 30", "0, 30", "0, 50"})
+    void aRosterThatNobodyCanReadEndsNoBoxAndLeavesTheEdgesReady(int outage, int length) {
+        open(10, 1, 40, Settings.DEFAULT);
+        nothingMovesIn(() -> {
+            fleet.store().goAway(seconds(outage), false);
+            Stream.concat(fleet.boxes().stream(), fleet.edges().stream())
+                    .forEach(node -> node.uplink().delayRequests("get roster", FOR_GOOD, seconds(outage + length)));
+
+            assertThat(fleet.runUntil(() -> !edge().isReady(), seconds(outage + length)))
+                    .isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNAVAILABLE", "THROTTLED"})
+    void anOutageOfReadsLeavesTheEdgesReady(Failure.Kind kind) {
+        open(6, 1);
+        fleet.store().refuse(READ, kind, 1, seconds(60));
+
+        assertThat(fleet.runUntil(() -> !edge().isReady(), seconds(90))).isFalse();
+    }
+
+    @Test
+    void aMoveWhileEveryWriteOfABindingIsThrottledEndsNoBox() {
+        open(3, 1, 12, Settings.DEFAULT);
+        BoxMachine box = owner();
+        fleet.boxes().forEach(any -> any.uplink().throttle("put apps/", seconds(90)));
+        fleet.operator().drain(box.name());
+
+        runFor(100);
+
+        assertThat(count(Event.DIED)).isZero();
+        assertThat(owner()).isNotEqualTo(box);
+        everythingIsServed();
     }
 
     @Test

@@ -251,6 +251,19 @@ class PartialLossTest extends Incident {
         assertThat(claims()).isZero();
     }
 
+    @Test
+    void aBoxThatOnlyAnUnreadyEdgeReachesHandsItsSlotsOver() {
+        openWithTraffic(2);
+        BoxMachine box = owner();
+        fleet.edges().getLast().uplink().cut(FOR_GOOD);
+        runUntil(() -> !fleet.edges().getLast().isReady());
+        runFor(20);
+        assertThat(claims()).isZero();
+        lose(Loss.BOTH_WAYS, List.of(edge()), List.of(box));
+
+        assertThat(runUntilShopLeaves(box)).isLessThan(10);
+    }
+
     private void openWithTraffic(int edges) {
         open(18, edges, HOSTNAMES, Settings.DEFAULT);
         var _ = new Traffic(fleet, HOSTNAMES, 60, 0.5, 0, (_, _) -> {});
