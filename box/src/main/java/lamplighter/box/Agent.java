@@ -173,7 +173,7 @@ public final class Agent implements AutoCloseable {
                 : Optional.ofNullable(refused.getNow(box.unfit())).or(this::complaint);
     }
 
-    /** Hands every app over and leaves the fleet. Completes with false if that did not finish in time, or met damage. */
+    /** Hands every app over and leaves the fleet. Completes with false if that did not finish. */
     public CompletableFuture<Boolean> drain() {
         leaving = true;
         Duration limit = DRAIN_ALLOWANCE
@@ -181,7 +181,7 @@ public final class Agent implements AutoCloseable {
                 .plus(settings.timeouts().stop());
         // An edge reads that farewell only after the reply before it, which may still be on its way to a slow client.
         Duration delivery = Spans.max(FAREWELL, settings.timeouts().drain());
-        return node.<Boolean>start(done -> box.drain(() -> done.accept(!box.drainMetDamage())))
+        return node.<Boolean>start(done -> box.drain(() -> done.accept(box.drainFinished())))
                 .completeOnTimeout(false, limit.toMillis(), MILLISECONDS)
                 .thenCompose(left ->
                         relay.drain().thenApply(_ -> left).completeOnTimeout(left, delivery.toMillis(), MILLISECONDS));

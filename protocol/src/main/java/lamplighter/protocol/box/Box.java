@@ -18,6 +18,7 @@ import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.membership.NameClaim;
 import lamplighter.protocol.membership.OwnSeal;
 import lamplighter.protocol.ownership.Apps;
+import lamplighter.protocol.ownership.Holdings;
 import lamplighter.protocol.ownership.SeenBinding;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
@@ -64,6 +65,7 @@ public final class Box {
     private @Nullable String complaint;
     private @Nullable Runnable drained;
     private boolean drainMetDamage;
+    private boolean drainLeftSlots;
 
     public Box(Context context, Profile profile, Apps apps) {
         this(context, profile, apps, Memory.NONE);
@@ -253,8 +255,15 @@ public final class Box {
         polling.expectNews();
     }
 
+    /** Whether a {@link #drain} handed every slot over. If the bucket was away or the box was sealed, it killed their apps. */
+    public boolean drainFinished() {
+        return !drainMetDamage && !drainLeftSlots;
+    }
+
     private void end(String cause, boolean crashed) {
         Incarnation ended = requireNonNull(current);
+        Holdings held = ended.holdings();
+        drainLeftSlots = drained != null && held != null && !held.isEmpty();
         ended.end();
         current = null;
         killing = true;
