@@ -141,12 +141,58 @@ class ProbeTest {
 
     @Test
     void theUploadThatWakesSuchAnAppStreams() throws IOException {
+        assertThatAnUploadStreams();
+    }
+
+    private void assertThatAnUploadStreams() throws IOException {
         open(chain.client()).send(UPLOAD);
         assertThat(chain.serve(NODES_ANSWER).line()).isEqualTo("OPTIONS * HTTP/1.1");
 
         RawClient app = open(chain.accept());
         assertThat(app.head().headers()).containsEntry("Transfer-Encoding", "chunked");
         assertThat(app.chunk()).isEqualTo("hi");
+    }
+
+    @Test
+    void soDoesOneAfterAReplyWhoseAppChoseItsConnectionHeader() throws IOException {
+        RawClient client = open(chain.client()).send(GET);
+        chain.serve("HTTP/1.1 200 OK\nConnection: keep-alive\nContent-Length: 0\n\n");
+        client.read();
+
+        assertThatAnUploadStreams();
+    }
+
+    @Test
+    void requestsOfAnAppThatLagsWaitForKeptConnectionsAndNotInItsListenQueue() throws Exception {
+        RawClient app = probedConnection();
+        for (int i = 0; i < 8; i++) {
+            open(chain.client()).send(GET);
+            open(chain.accept()).read();
+        }
+        open(chain.client()).send(GET.replace("GET / ", "GET /late "));
+        awaitBox();
+
+        app.send(NODES_ANSWER);
+
+        assertThat(app.read().line()).isEqualTo("GET /late HTTP/1.1");
+    }
+
+    @Test
+    void aBusyUvicornThatPromisesToKeepAConnectionNeedsNoProbe() throws Exception {
+        RawClient app = manyRequests().remove().send(OK.replace(KEPT, KEPT + "Server: uvicorn\n"));
+        awaitBox();
+
+        open(chain.client()).send(GET);
+
+        assertThat(app.read().line()).isEqualTo("GET / HTTP/1.1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"500 Error\n" + KEPT, "304 Same\n" + KEPT, "200 OK\n"})
+    void butNotAfterAnErrorOrAReplyWithNoBodyOrNoPromise(String head) throws IOException {
+        RawClient app = manyRequests().remove().send("HTTP/1.1 " + head + "Server: uvicorn\nContent-Length: 0\n\n");
+
+        assertThat(app.rest()).isEmpty();
     }
 
     @Test

@@ -13,6 +13,7 @@ final class AcceptLag {
     private static final long TURN = Duration.ofMillis(50).toNanos();
 
     private static final int MOST_TURNS = 5;
+    private static final int MOST_DIALS = 8;
 
     /** Reuse ends the lag, and so hides whether it is still needed. */
     private static final long REMEMBERED = Duration.ofSeconds(30).toNanos();
@@ -22,6 +23,7 @@ final class AcceptLag {
     private long lastTurn;
     private boolean onTrial;
     private int turns;
+    private int dials;
 
     boolean lagsAt(long now) {
         return now - lagsUntil < 0;
@@ -35,14 +37,26 @@ final class AcceptLag {
                 lagsUntil = now + REMEMBERED;
             }
         }
-        if (onTrial || lagsAt(now) || now - nextTrial < 0) {
+        return !lagsAt(now) && now - nextTrial >= 0 && beginTrial(now);
+    }
+
+    /** False if one is under way. */
+    boolean beginTrial(long now) {
+        if (onTrial) {
             return false;
         }
         onTrial = true;
         turns = 0;
+        dials = 0;
         lastTurn = now;
         nextTrial = now + TRIAL_GAP;
         return true;
+    }
+
+    /** Whether one more connection may queue behind the trial. */
+    boolean takesDial() {
+        dials = Math.min(dials, MOST_DIALS) + 1;
+        return dials <= MOST_DIALS;
     }
 
     void trialEnded() {

@@ -1,5 +1,6 @@
 package lamplighter.transport.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SERVER;
 import static io.netty.handler.codec.http.HttpHeaderValues.KEEP_ALIVE;
 
@@ -7,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,11 +18,11 @@ import java.util.regex.Pattern;
  */
 public final class AppServer {
     private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,9})");
-    private static final int LEAST_TIMEOUT_SECONDS = 2;
+    static final Duration LEAST_PROMISE = Duration.ofSeconds(2);
 
     final AcceptLag acceptLag = new AcceptLag();
     private boolean replied;
-    private boolean promised;
+    private boolean repliedLikeNode;
     private boolean node;
     private boolean other;
     private long runsUntil = System.nanoTime();
@@ -43,12 +45,13 @@ public final class AppServer {
 
     /** False once a probe would only bother the app. */
     boolean mayBeNode() {
-        return !other && (promised || !replied);
+        return !other && (repliedLikeNode || !replied);
     }
 
     void replied(HttpResponse head) {
         replied = true;
-        promised = promised || promisesToKeep(head);
+        // Node always sends this header, and leaves Keep-Alive out if the app has set it.
+        repliedLikeNode |= promisesToKeep(head) || head.headers().contains(CONNECTION);
     }
 
     /** Returns whether this is Node's answer. */
@@ -63,9 +66,22 @@ public final class AppServer {
 
     /** Whether the server says that it keeps the connection for longer than a box leaves it idle. */
     static boolean promisesToKeep(HttpResponse head) {
+        return promise(head).compareTo(LEAST_PROMISE) >= 0;
+    }
+
+    /** For how long it says that it keeps the connection. */
+    static Duration promise(HttpResponse head) {
         Matcher timeout = TIMEOUT.matcher(head.headers().get(KEEP_ALIVE, ""));
-        return HttpUtil.isKeepAlive(head)
-                && timeout.lookingAt()
-                && Long.parseLong(timeout.group(1)) >= LEAST_TIMEOUT_SECONDS;
+        return Duration.ofSeconds(
+                HttpUtil.isKeepAlive(head) && timeout.lookingAt() ? Long.parseLong(timeout.group(1)) : 0);
+    }
+
+    /**
+     * Whether a reply with a body needs no probe. uvicorn lets no app write past one, and reads the rest of a request
+     * by itself. After a 500 it closes unannounced.
+     */
+    static boolean endsExactly(HttpResponse head) {
+        return head.headers().getAll(SERVER).equals(List.of("uvicorn"))
+                && head.status().code() < 500;
     }
 }

@@ -55,6 +55,8 @@ final class Attempt {
     private boolean borrowed;
     private @Nullable HttpResponse headAlone;
     private boolean reusable;
+    private boolean endsExactly;
+    private Duration promise = Duration.ZERO;
     private boolean endsByClosing;
     private boolean resetEndsReply;
 
@@ -109,6 +111,10 @@ final class Attempt {
 
     String app() {
         return exchange.app();
+    }
+
+    String host() {
+        return exchange.host();
     }
 
     /** A request that has been held can wait a little longer for a busy connection, which spares a handshake. */
@@ -193,6 +199,8 @@ final class Attempt {
         reusable = upstream.isBox() ? HttpUtil.isKeepAlive(head) : AppServer.promisesToKeep(head);
         if (!upstream.isBox() && status >= 200) {
             upstream.requireServer().replied(head);
+            promise = AppServer.promise(head);
+            endsExactly = ReplyDecoder.mayHaveBody(isHead(), head) && AppServer.endsExactly(head);
         }
         // An app's request is committed once it is sent, so only a box is ever believed here.
         String reason = upload.isCommitted() ? null : Answers.refusalIn(head);
@@ -327,8 +335,10 @@ final class Attempt {
             connection.retire();
         } else if (upstream.isBox()) {
             loop.acquirer().giveBack(connection);
+        } else if (endsExactly) {
+            loop.acquirer().giveBackIfBusy(connection);
         } else {
-            loop.acquirer().giveBackIfBusy(connection, exchange.host());
+            loop.acquirer().probeIfLagging(connection, exchange.host(), promise);
         }
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import lamplighter.protocol.time.Spans;
 
 /**
  * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first.
@@ -25,7 +26,7 @@ final class ConnectionAcquirer {
     private static final int MOST_CHECKED_DIALS = 256;
 
     private static final int BUSY_APP_CONNECTIONS = 8;
-    private static final Duration IDENTIFY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final int WAITERS_PER_CONNECTION = 16;
     /** Failed rounds of dials, with no attempt served between them, after which open connections are not waited for. */
     private static final int MOST_FAILURES = 4;
@@ -103,37 +104,69 @@ final class ConnectionAcquirer {
         giveBack(outbound, System.nanoTime());
     }
 
+    /** For a connection that an app has promised to keep, and that surely holds nothing. A new one is safer all the same. */
+    void giveBackIfBusy(Outbound outbound) {
+        if (isBusy(outbound.upstream())) {
+            giveBack(outbound);
+        } else {
+            outbound.retire();
+        }
+    }
+
     /**
-     * For a connection that an app has promised to keep. The app may still close it as a request arrives, so it is kept
-     * only while new ones are too slow for a busy app, and only if it passes a {@link Probe}.
+     * For any other that an app has promised to keep for that long. The app may still close it as a request arrives, so it is
+     * kept only while new ones are too slow for a busy app, and only if it passes a {@link Probe}.
      */
-    void giveBackIfBusy(Outbound outbound, String host) {
+    void probeIfLagging(Outbound outbound, String host, Duration promise) {
         Upstream app = outbound.upstream();
-        if (connections.getOrDefault(app, 0) < BUSY_APP_CONNECTIONS
-                || !app.requireServer().mayBeNode()) {
-            outbound.retire();
-            return;
-        }
-        long sent = System.nanoTime(); // The server's own idle time begins no sooner.
         AcceptLag lag = app.requireServer().acceptLag;
-        if (app.check() == null && lag.replied(sent)) {
-            identify(app, host, lag::trialEnded);
+        long sent = System.nanoTime();
+        boolean mayKeep = isBusy(app) && app.requireServer().mayBeNode();
+        if (mayKeep && app.check() == null && lag.replied(sent)) {
+            beginTrial(app, host);
         }
-        if (app.check() == null && !lag.lagsAt(sent)) {
+        if (!mayKeep || (app.check() == null && !lag.lagsAt(sent))) {
             outbound.retire();
             return;
         }
-        new Probe(outbound, loop.limits().upstreamIdle(), agreed -> {
+        // The answer may take a long turn of the app's loop, and its idle time begins at some moment before that
+        // arrives.
+        Duration slack = Spans.min(promise.minus(AppServer.LEAST_PROMISE), PROBE_TIMEOUT);
+        new Probe(outbound, slack.plus(loop.limits().upstreamIdle()), agreed -> {
                     if (agreed) {
-                        giveBack(outbound, sent);
+                        giveBack(outbound, sent + Math.min(System.nanoTime() - sent, slack.toNanos()));
                     }
                 })
                 .send(host);
     }
 
+    private boolean isBusy(Upstream app) {
+        return connections.getOrDefault(app, 0) >= BUSY_APP_CONNECTIONS;
+    }
+
+    private void beginTrial(Upstream app, String host) {
+        identify(app, host, () -> {
+            app.requireServer().acceptLag.trialEnded();
+            loop.execute(() -> serve(app));
+        });
+    }
+
+    /** Counts a dial, unless it would only wait in the app's listen queue, where no kept connection can serve its request. */
+    private boolean takesDial(Upstream upstream, Line line) {
+        AppServer server = upstream.server();
+        long now = System.nanoTime();
+        if (server == null || !server.acceptLag.lagsAt(now)) {
+            return true;
+        }
+        if (server.acceptLag.beginTrial(now)) {
+            beginTrial(upstream, line.waiting.oldest().host());
+        }
+        return server.acceptLag.takesDial();
+    }
+
     /** Has an app's server show what it is, on a connection of its own. Calls back whatever comes of it. */
     void identify(Upstream app, String host, Runnable then) {
-        Future<Channel> dial = loop.dial(app, IDENTIFY_TIMEOUT);
+        Future<Channel> dial = loop.dial(app, PROBE_TIMEOUT);
         count(1);
         dial.addListener(_ -> {
             if (!dial.isSuccess()) {
@@ -143,7 +176,7 @@ final class ConnectionAcquirer {
             }
             var _ = dial.getNow().closeFuture().addListener(_ -> closed());
             var outbound = new Outbound(dial.getNow(), app, pool, loop.limits());
-            new Probe(outbound, IDENTIFY_TIMEOUT, _ -> {
+            new Probe(outbound, PROBE_TIMEOUT, _ -> {
                         outbound.retire();
                         then.run();
                     })
@@ -201,6 +234,9 @@ final class ConnectionAcquirer {
         while (!line.pausing && line.dialing < Math.min(atOnce, dialsWanted(upstream, line))) {
             if (!makeRoom(1)) {
                 awaitingRoom.add(upstream);
+                break;
+            }
+            if (!takesDial(upstream, line)) {
                 break;
             }
             line.dialing++;
