@@ -2,8 +2,10 @@ package lamplighter.protocol.warden;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.BoxState;
@@ -23,24 +25,36 @@ final class Rebalancer {
     private static final Duration AFTER_A_DRAIN = Duration.ofSeconds(12);
 
     private static final Duration BUSY_LIST_GOOD_FOR = Duration.ofSeconds(5);
+    /** As long as {@code apps move} waits. Until the slot has arrived, its heir's beat would pass it off as idle. */
+    private static final Duration AFTER_AN_OPERATORS_MOVE = Duration.ofMinutes(2);
+
     private static final double SHARE_OF_SPARE = 0.2;
     private static final int REQUESTS_PER_MOVE = 5;
     private static final int REQUESTS_PER_ORPHAN = 3;
 
     private final Context context;
     private final BeatScanner scanner;
+    private final Map<Integer, LocalTick> movedByOperator = new HashMap<>();
+    private long followedEpoch;
     private LocalTick lastStep;
     private LocalTick lastDrain = LocalTick.LONG_AGO;
     private LocalTick movesDone = LocalTick.LONG_AGO;
     private boolean levelling;
 
-    Rebalancer(Context context, BeatScanner scanner) {
+    Rebalancer(Context context, BeatScanner scanner, long epoch) {
         this.context = context;
         this.scanner = scanner;
+        followedEpoch = epoch;
         lastStep = context.now();
     }
 
     void follow(Roster roster, List<Roster.Move> moves) {
+        for (Roster.Move move : moves) {
+            if (roster.touchedIn(move.slot()) > followedEpoch) {
+                movedByOperator.put(move.slot(), context.now());
+            }
+        }
+        followedEpoch = roster.epoch();
         movesDone = movesDone
                 .orLater(context.now())
                 .plus(Spans.ofSeconds(
@@ -70,7 +84,8 @@ final class Rebalancer {
         List<Levelling.Transfer> transfers = Levelling.plan(roster, fitness, 2 * most);
         levelling = !transfers.isEmpty();
         var busy = new HashSet<Integer>();
-        var pinned = new HashSet<Integer>();
+        movedByOperator.values().removeIf(at -> context.elapsed(at, AFTER_AN_OPERATORS_MOVE));
+        var pinned = new HashSet<>(movedByOperator.keySet());
         var informed = new ArrayList<Levelling.Transfer>();
         for (Levelling.Transfer transfer : transfers) {
             Beat giver = scanner.recent(transfer.from().box(), BUSY_LIST_GOOD_FOR);

@@ -38,7 +38,7 @@ final class SlotAssigner {
     SlotAssigner(Context context, BeatTable table, BeatScanner scanner, Roster roster) {
         this.context = context;
         this.table = table;
-        rebalancer = new Rebalancer(context, scanner);
+        rebalancer = new Rebalancer(context, scanner, roster.epoch());
         admissions = roster.admissions();
         lastJoin = context.now();
     }

@@ -9,6 +9,7 @@ import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.fleet.Traffic;
 import org.junit.jupiter.api.Test;
 
 /** Moves that an owner delays, declines or asks for. */
@@ -49,6 +50,23 @@ class PlannedMoveTest extends Incident {
         assertThat(owner()).isNotNull().isNotEqualTo(leaving);
         assertThat(owner().agent().apps().prepared())
                 .containsOnly(history.catalog().row(SHOP).app());
+    }
+
+    /** The move leaves its owner with nothing, and the target's beat lists only the slot that it had before as busy. */
+    @Test
+    void rebalancingDoesNotTakeBackASlotThatAnOperatorIsMoving() {
+        open(3, 1, 3, Settings.DEFAULT);
+        new Traffic(fleet, 3, 20, 1, 0, (_, _) -> {});
+        runFor(20);
+        BoxMachine from = owner();
+        BoxMachine to = allBut(from).getFirst();
+        from.agent().apps().holdLongRequests(FOR_GOOD);
+
+        complete(fleet.operator().moveApp(SHOP, to.name()));
+        runFor(20);
+
+        assertThat(owner()).isEqualTo(to);
+        assertThat(serves(from)).as("it was given another slot").isTrue();
     }
 
     @Test
