@@ -1,5 +1,6 @@
 package lamplighter.s3;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static lamplighter.s3.ScriptedServer.error;
 import static lamplighter.s3.ScriptedServer.reply;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,6 +71,7 @@ class CredentialsTest {
             return Client.KEYS.resolveCredentials();
         });
         server.script = _ -> error(403, "AccessDenied");
+        long began = System.nanoTime();
         while (asked.get() < 2) {
             client.delete();
             Thread.sleep(100);
@@ -77,6 +79,10 @@ class CredentialsTest {
 
         server.script = _ -> reply(204, "");
         assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
+        assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
+        assertThat((long) asked.get())
+                .as("a source that hangs is asked again only after 5 s")
+                .isLessThanOrEqualTo(2 + NANOSECONDS.toSeconds(System.nanoTime() - began) / 5);
         release.complete(null);
     }
 
