@@ -144,7 +144,12 @@ class StormsTest extends Incident {
         long began = fleet.world().now();
         runUntil(() -> IntStream.range(0, 120)
                 .allMatch(slot -> !history.owner(slot).agent().machine().pool().equals(pool)));
-        runFor(0.2);
+        // The reply to a claim can be slow, and the owner can tell no edge before it.
+        runUntil(() -> IntStream.range(0, 120)
+                .allMatch(slot -> history.owner(slot)
+                        .agent()
+                        .wouldServe(slot, history.binding(slot).generation())));
+        runFor(0.1);
         List<EdgeMachine> edges =
                 fleet.edges().stream().filter(Machine::isPowered).toList();
         var served = new AtomicInteger();
