@@ -79,8 +79,8 @@ final class Guard implements Runner.Listener {
     private void setUp(@Nullable RunnerSettings runner) {
         if (runner != null) {
             Secrets.hide();
-            runner.takeCharge();
             var scheduler = context.scheduler();
+            runner.takeCharge(scheduler);
             apps = new GuardedApps(scheduler, listener -> runner.newRunner(scheduler, listener), this, agent::send);
             // What looks left over may be a live twin's. If so, it keeps until this agent has a lease.
             if (isOnlyGuard.getAsBoolean()) {

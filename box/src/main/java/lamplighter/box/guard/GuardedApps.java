@@ -37,12 +37,16 @@ final class GuardedApps implements Runner.Listener {
 
     private static final double ROOM_WANTED = 1.4;
 
+    /** A freeze is near once this share is left of the time that the last renewal put before it. */
+    private static final double NEAR_SHARE = 1.0 / 3;
+
     private final Scheduler scheduler;
     private final Consumer<ToAgent.Outlook> outlooks;
     private final Runner runner;
     private final Runner.Listener agent;
     private final Deque<Run> waiting = new ArrayDeque<>();
     private final Set<Integer> running = new HashSet<>();
+    private LocalTick renewedAt = LocalTick.LONG_AGO;
     private LocalTick leaseEnd = LocalTick.LONG_AGO;
     private ToAgent.@Nullable Outlook outlook;
 
@@ -67,6 +71,7 @@ final class GuardedApps implements Runner.Listener {
     }
 
     void leaseEnds(LocalTick until) {
+        renewedAt = scheduler.now();
         leaseEnd = until;
         runningOut = false;
         enforce();
@@ -162,6 +167,8 @@ final class GuardedApps implements Runner.Listener {
         if (frozen) {
             return;
         }
+        Duration granted = left.plus(scheduler.now().since(renewedAt));
+        runner.setFreezeNear(!running.isEmpty() && left.compareTo(Spans.times(granted, NEAR_SHARE)) < 0);
         if (leftoverHunts == 0 && !waiting.isEmpty() && couldFreezeOneMore()) {
             // One start, then the clock again: a burst of starts must not carry us past the deadline.
             nextCheck = scheduler.after(Duration.ZERO, this::enforce);

@@ -103,7 +103,7 @@ final class CommandRunner implements Runner {
                     .redirectErrorStream(true);
             builder.environment().clear();
             builder.environment().putAll(run.environment());
-            lastResort.arm();
+            lastResort.arm(scheduler);
             process = Program.start(builder);
         } catch (IOException e) {
             ended(state, Ending.other("could not be started: " + e.getMessage()));

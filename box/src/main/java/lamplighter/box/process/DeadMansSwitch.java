@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +123,7 @@ final class DeadMansSwitch {
 
     private DeadMansSwitch(String script, RunnerSettings settings, String... arguments) {
         signature = List.of(NAME, settings.identity());
-        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", Priority.raiseSessionInShell() + script));
+        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", script));
         line.addAll(signature);
         line.addAll(List.of(arguments));
         command = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD);
@@ -152,9 +153,10 @@ final class DeadMansSwitch {
         return lastResort;
     }
 
-    void arm() throws IOException {
+    void arm(Scheduler scheduler) throws IOException {
         if (shell == null || !shell.isAlive()) {
             shell = Program.start(command);
+            new SessionNice(shell.pid(), scheduler).set(Priority.GUARD_NICE);
             apps.forEach(app -> tell("+ " + app));
         }
     }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import lamplighter.box.process.DriverRun.Verb;
 import lamplighter.protocol.time.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the runs their turns to call the driver, freezes first. Hundreds of calls at once would all overrun their time
@@ -18,12 +19,16 @@ final class DriverCalls {
 
     private final Scheduler scheduler;
     private final Set<DriverRun> runs = new LinkedHashSet<>();
+    private final SessionNice session;
+    private final boolean raiseMayWait = SessionNice.takesTurns();
+    private boolean freezeNear;
     private boolean frozen;
     private boolean raised;
     private boolean proceeding;
 
     DriverCalls(Scheduler scheduler) {
         this.scheduler = scheduler;
+        session = SessionNice.own(scheduler);
     }
 
     void add(DriverRun run) {
@@ -38,9 +43,16 @@ final class DriverCalls {
         return frozen;
     }
 
+    void setFreezeNear(boolean near) {
+        if (freezeNear != near) {
+            freezeNear = near;
+            rankSession();
+        }
+    }
+
     void setFrozen(boolean isFrozen) {
         frozen = isFrozen;
-        raiseWhile(frozen);
+        rankSession();
         if (frozen) {
             runs.forEach(DriverRun::boxFroze);
         }
@@ -59,7 +71,7 @@ final class DriverCalls {
     private void makeOneCall() {
         proceeding = false;
         boolean freezeWaits = firstDue(Verb.FREEZE, false).isPresent();
-        raiseWhile(frozen || freezeWaits || inFlight(Verb.FREEZE) > 0);
+        rankSession();
         for (Verb verb : List.of(Verb.FREEZE, Verb.THAW, Verb.KILL, Verb.STOP)) {
             // Nothing takes the driver's time from a freeze, but the kill that has to stand in for one.
             Optional<DriverRun> next = firstDue(verb, freezeWaits && verb != Verb.FREEZE);
@@ -78,7 +90,7 @@ final class DriverCalls {
     }
 
     private boolean hasRoomFor(Verb verb) {
-        return (verb == Verb.FREEZE || verb == Verb.THAW)
+        return isUrgent(verb)
                 ? inFlight(Verb.FREEZE) + inFlight(Verb.THAW) < FreezeTiming.ROUND
                 : inFlight(verb) < ENDINGS_AT_ONCE;
     }
@@ -87,11 +99,22 @@ final class DriverCalls {
         return runs.stream().filter(run -> run.inFlight() == verb).count();
     }
 
-    /** Not for good: the calls that start apps share the guard's session, and must not outrank the agent. */
-    private void raiseWhile(boolean freezing) {
-        if (raised != freezing) {
-            raised = freezing;
-            Priority.raiseSession(raised);
+    /**
+     * Busy apps must delay neither a freeze nor a thaw, which is a failed call if it is late. A raise that may have to
+     * wait its turn is asked for in advance. It is not for good: the calls that start apps share the guard's session,
+     * and must not outrank the agent.
+     */
+    private void rankSession() {
+        boolean urgent = frozen
+                || (freezeNear && raiseMayWait)
+                || runs.stream().anyMatch(run -> isUrgent(run.due()) || isUrgent(run.inFlight()));
+        if (raised != urgent) {
+            raised = urgent;
+            session.set(raised ? Priority.GUARD_NICE : 0);
         }
+    }
+
+    private static boolean isUrgent(@Nullable Verb verb) {
+        return verb == Verb.FREEZE || verb == Verb.THAW;
     }
 }

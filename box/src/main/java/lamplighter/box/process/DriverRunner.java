@@ -48,7 +48,7 @@ final class DriverRunner implements Runner {
     @Override
     public void start(Run run) {
         try {
-            lastResort.arm();
+            lastResort.arm(scheduler);
         } catch (IOException e) {
             listener.gone(run.id(), Ending.other("could not be started: " + e.getMessage()));
             return;
@@ -149,6 +149,11 @@ final class DriverRunner implements Runner {
     }
 
     @Override
+    public void setFreezeNear(boolean near) {
+        calls.setFreezeNear(near);
+    }
+
+    @Override
     public void setFrozen(boolean frozen) {
         calls.setFrozen(frozen);
     }
@@ -157,7 +162,7 @@ final class DriverRunner implements Runner {
     public void killLeftovers(Runnable done) {
         leftoverHunts++;
         try {
-            lastResort.arm();
+            lastResort.arm(scheduler);
         } catch (IOException e) {
             LOG.log(WARNING, "nothing would finish killing leftovers if the guard died: " + e.getMessage());
         }

@@ -1,11 +1,7 @@
 package lamplighter.box.process;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +24,7 @@ import lamplighter.protocol.time.Spans;
  * session of an app is lowered too, as it is found. Only root can raise the guard or the agent.
  */
 public final class Priority {
-    private static final int GUARD_NICE = -20;
+    static final int GUARD_NICE = -20;
 
     /** From the agent to its apps, which then have about a ninth of its weight each. */
     private static final int GAP = 10;
@@ -42,7 +38,6 @@ public final class Priority {
     private static final Duration DELAY_PER_SESSION = Duration.ofMillis(25);
 
     private static final Duration LONGEST_DELAY = Duration.ofSeconds(3);
-    private static final Path OWN_SESSION = Path.of("/proc/self/autogroup");
 
     private final int appNice;
     private final Scheduler scheduler;
@@ -65,8 +60,9 @@ public final class Priority {
      * other program on the machine too, and on a busy one they starve. See journal/isolation.md.
      */
     public static int raiseAgent() {
-        boolean raised =
-                Linux.nice() == 0 && (!Files.exists(OWN_SESSION) || trySetOwnSession(-GAP)) && trySetThreads(-GAP);
+        boolean raised = Linux.nice() == 0
+                && (!Files.exists(SessionNice.OWN) || SessionNice.setOwnBlocking(-GAP))
+                && trySetThreads(-GAP);
         return raised ? 0 : belowAgent();
     }
 
@@ -97,21 +93,6 @@ public final class Priority {
         return Linux.nice() == GUARD_NICE;
     }
 
-    /** Raises this process's session, or puts it back, if it is allowed to and the session is its own. */
-    static void raiseSession(boolean raised) {
-        trySetOwnSession(raised ? GUARD_NICE : 0);
-    }
-
-    /** A session that this process does not lead may be a whole login. */
-    private static boolean trySetOwnSession(int nice) {
-        return Linux.session(0) == ProcessHandle.current().pid() && trySet(OWN_SESSION, nice);
-    }
-
-    /** A line of shell that raises the shell's own session, if it is allowed to. */
-    static String raiseSessionInShell() {
-        return "echo " + GUARD_NICE + " >" + OWN_SESSION + "\n";
-    }
-
     /** The start of a command line that executes the rest at an app's priority. */
     static List<String> lowerProcess(int appNice) {
         return List.of("nice", "-n", Integer.toString(appNice - Linux.nice()));
@@ -119,14 +100,14 @@ public final class Priority {
 
     /** The same for a new session. The shell's own variables are not the app's. */
     static List<String> lowerNewSession(int appNice) {
-        String script = "echo " + appNice + " 2>/dev/null >" + OWN_SESSION + "; unset PWD SHLVL; exec \"$@\"";
+        String script = "echo " + appNice + " 2>/dev/null >" + SessionNice.OWN + "; unset PWD SHLVL; exec \"$@\"";
         return List.of("setsid", "/bin/sh", "-c", script, "sh");
     }
 
     /** Lowers the sessions of these processes, which are all those of the apps. */
     void lowerSessions(List<Integer> processes) {
         retry.cancel();
-        if (appNice == 0 || !Files.exists(OWN_SESSION)) {
+        if (appNice == 0 || !Files.exists(SessionNice.OWN)) {
             return;
         }
         Map<Integer, Integer> memberBySession = new HashMap<>();
@@ -142,7 +123,10 @@ public final class Priority {
         for (int session : List.copyOf(memberBySession.keySet())) {
             int member = Objects.requireNonNull(memberBySession.get(session));
             Path file = Path.of("/proc", Integer.toString(member), "autogroup");
-            if (Linux.session(member) == session && !isLow(file) && !trySet(file, appNice) && Files.isWritable(file)) {
+            if (Linux.session(member) == session
+                    && !isLow(file)
+                    && SessionNice.trySet(file, appNice) != SessionNice.Result.SET
+                    && Files.isWritable(file)) {
                 refusedSessions = memberBySession.size();
                 retry = scheduler.after(RETRY, () -> lower(memberBySession));
                 return;
@@ -164,15 +148,6 @@ public final class Priority {
             return !Files.readString(autogroup).endsWith(" nice 0\n");
         } catch (IOException gone) {
             return true;
-        }
-    }
-
-    private static boolean trySet(Path autogroup, int nice) {
-        // "Try again" comes as a write of no bytes, on which Files.writeString throws an unchecked exception.
-        try (var file = FileChannel.open(autogroup, WRITE)) {
-            return file.write(US_ASCII.encode(Integer.toString(nice))) > 0;
-        } catch (IOException refused) {
-            return false;
         }
     }
 }

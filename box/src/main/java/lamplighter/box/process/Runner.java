@@ -27,6 +27,9 @@ public interface Runner {
     /** Calls back unless the run is being killed or is seen to be dying. If it is, its end follows. */
     void ifUnharmed(int run, Runnable then);
 
+    /** Whether the lease's renewal is so late that a freeze is likely. */
+    default void setFreezeNear(boolean near) {}
+
     void setFrozen(boolean frozen);
 
     /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */

@@ -48,12 +48,12 @@ public record RunnerSettings(
     }
 
     /** Readies the guard's process to watch over these apps, and says how it will. */
-    public void takeCharge() {
+    public void takeCharge(Scheduler scheduler) {
         Priority.raiseGuard();
         if (kind == Kind.DRIVER) {
             return;
         }
-        Priority.raiseSession(true);
+        SessionNice.own(scheduler).set(Priority.GUARD_NICE);
         Orphans.adoptAsGuard();
         LOG.log(INFO, cgroup != null ? "each app gets a cgroup under " + cgroup : "apps are tracked without cgroups");
         if (user != null && user.kind() == AppUser.Kind.GROUP_PER_APP) {

@@ -15,6 +15,8 @@ import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.process.Ending;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
+import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Scheduler;
 import lamplighter.transport.net.EventLoops;
 import org.junit.jupiter.api.Test;
 
@@ -67,14 +69,62 @@ class GuardedAppsTest {
         }
     }
 
+    @Test
+    void runnerHearsThatAFreezeIsNearOnlyWhileTheRenewalIsLate() {
+        var clock = new StoppedClock();
+        var runner = new SlowRunner();
+        runner.freezeTime = Duration.ofSeconds(1);
+        var apps = new GuardedApps(clock, _ -> runner, runner, _ -> {});
+        apps.leaseEnds(clock.now().plus(Duration.ofSeconds(7)));
+        apps.start(new Run(1, "shop", 1, List.of(), Map.of()));
+
+        clock.now = clock.now.plus(Duration.ofMillis(3500));
+        apps.setLapsed(false);
+        assertThat(runner.freezeNear).isFalse();
+
+        clock.now = clock.now.plus(Duration.ofSeconds(1));
+        apps.setLapsed(false);
+        assertThat(runner.freezeNear).isTrue();
+        assertThat(runner.frozen).isFalse();
+
+        apps.leaseEnds(clock.now().plus(Duration.ofSeconds(7)));
+        assertThat(runner.freezeNear).isFalse();
+    }
+
+    /** Its timers never fire, so the guard looks at the lease only when it is told something. */
+    private static final class StoppedClock implements Scheduler {
+        LocalTick now = new LocalTick(0);
+
+        @Override
+        public LocalTick now() {
+            return now;
+        }
+
+        @Override
+        public Timer after(Duration delay, Runnable task) {
+            return Timer.NONE;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+    }
+
     private static final class SlowRunner implements Runner, Runner.Listener {
         volatile Duration freezeTime = Duration.ZERO;
         volatile Duration perRun = Duration.ZERO;
         volatile boolean frozen;
+        volatile boolean freezeNear;
         final List<Integer> started = new CopyOnWriteArrayList<>();
 
         @Override
         public void ifUnharmed(int run, Runnable then) {}
+
+        @Override
+        public void setFreezeNear(boolean near) {
+            freezeNear = near;
+        }
 
         @Override
         public void setFrozen(boolean frozen) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static lamplighter.e2e.Cluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -273,6 +274,68 @@ class DriverIT {
                     .ignoreExceptions()
                     .until(() -> objects.text("beats/a").contains("\"leaseMillis\":10000"));
         }
+    }
+
+    @Test
+    void sessionsGetTheirRanksThoughTheKernelRefusesAtFirst() throws Exception {
+        assumeSessionsCanBeRaised();
+        cluster.ok("cluster", "set", "lease=4s");
+        Daemon box = startBox(List.of("setpriv", "--bounding-set=-sys_admin"), "touch $1.began");
+        cluster.awaitSettled(1);
+        await().atMost(PATIENCE)
+                .until(() -> edge.admin("/v1/hostnames/shop.test").statusCode() == 200);
+
+        whileOthersSetSessions(
+                () -> Thread.startVirtualThread(() -> edge.request("GET", "shop.test", "/")), "start.began");
+        edge.served("shop.test");
+        awaitSessionNice(switchOf(box), -20);
+
+        whileOthersSetSessions(() -> cluster.store().signal("STOP"), "freeze.began");
+        awaitSessionNice(guardOf(box).pid(), -20);
+
+        whileOthersSetSessions(() -> cluster.store().signal("CONT"), "thaw.began");
+        awaitSessionNice(guardOf(box).pid(), 0);
+    }
+
+    @Test
+    void aThawOutranksTheAppsAsAFreezeDoes() throws IOException {
+        assumeSessionsCanBeRaised();
+        cluster.ok("cluster", "set", "lease=4s");
+        Daemon box = startBox("cat /proc/self/autogroup >>$1.sessions");
+        edge.served("shop.test");
+        cluster.store().signal("STOP");
+        await().atMost(PATIENCE).until(() -> Probe.state(pidOf("shop.test")) == 'T');
+
+        cluster.store().signal("CONT");
+
+        edge.served("shop.test");
+        assertThat(dir.resolve("thaw.sessions")).content().endsWith(" nice -20\n");
+        awaitSessionNice(guardOf(box).pid(), 0);
+    }
+
+    private void assumeSessionsCanBeRaised() throws IOException {
+        assumeTrue(Files.exists(Path.of("/proc/self/autogroup")), "this kernel does not schedule by session");
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can raise a session");
+    }
+
+    /** Root sets a session's nice value so often that nobody else gets a turn, until the driver has made that file. */
+    private void whileOthersSetSessions(Runnable action, String file) throws Exception {
+        String script = "while echo 0 >/proc/self/autogroup; do echo; sleep 0.01; done";
+        Process other = new ProcessBuilder("setsid", "/bin/sh", "-c", script).start();
+        try {
+            var _ = other.getInputStream().read();
+            action.run();
+            await().atMost(PATIENCE).until(() -> Files.exists(dir.resolve(file)));
+            Thread.sleep(500);
+        } finally {
+            other.destroyForcibly().waitFor();
+        }
+    }
+
+    private static void awaitSessionNice(long pid, int nice) {
+        Path session = Path.of("/proc/" + pid + "/autogroup");
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(session).content().endsWith(" nice " + nice + "\n"));
     }
 
     private static void run(String... command) throws Exception {
