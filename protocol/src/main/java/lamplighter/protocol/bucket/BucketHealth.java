@@ -46,7 +46,7 @@ public final class BucketHealth {
     private double lastingThrottledShare;
     private LocalTick throttledAt = LocalTick.LONG_AGO;
     private LocalTick writeThrottledAt = LocalTick.LONG_AGO;
-    private LocalTick chokedAt = LocalTick.LONG_AGO;
+    private LocalTick readsChokedAt = LocalTick.LONG_AGO;
     private LocalTick spellBegan = LocalTick.LONG_AGO;
     private LocalTick spellEnds = LocalTick.LONG_AGO;
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
@@ -118,7 +118,7 @@ public final class BucketHealth {
         }
         if (!borrowing.yieldTo(sent, now)) {
             lastingThrottledShare += LASTING_WEIGHT * (1 - lastingThrottledShare);
-            chokedAt = choked() ? now : chokedAt;
+            readsChokedAt = choked() && writeThrottledAt.plus(LONGEST_MEMORY).isBefore(now) ? now : readsChokedAt;
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
             if (throttledShare > STRAY_REFUSALS) {
                 noteThrottling(now);
@@ -272,9 +272,9 @@ public final class BucketHealth {
         return readsReturnedAt;
     }
 
-    /** That, or when most calls were last being throttled. */
+    /** That, or when most reads were last being throttled while no write was. A brown-out throttles both. */
     public LocalTick readsWereHardAt() {
-        return readsReturnedAt.orLater(chokedAt);
+        return readsReturnedAt.orLater(readsChokedAt);
     }
 
     /** Why the latest call failed, or null if it was answered. */
