@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -38,6 +42,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each recipe in {@code deploy/tls}, run for real in front of an edge, a box and an app. */
 @Timeout(180)
@@ -93,6 +99,40 @@ class TerminatorsIT {
         try (var haproxy = Terminator.haproxy(dir, edge)) {
             carriesEveryKindOfTraffic(haproxy);
             assertThat(curl(haproxy, STRANGER, "--include").orFail()).contains(" 404", "lamplighter-refused");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"caddy", "nginx", "haproxy"})
+    void aReadIsNotSentAgainWhenTheEdgeHangsUpOnIt(String name) throws Exception {
+        var unanswered = new AtomicInteger();
+        HttpServer dying =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+                    if (exchange.getRequestHeaders().containsKey("Hang-Up")) {
+                        unanswered.incrementAndGet();
+                    } else {
+                        exchange.sendResponseHeaders(204, -1);
+                    }
+                    exchange.close();
+                });
+        dying.start();
+        var front = new Daemon(
+                "dying", edge.process(), "127.0.0.1:" + dying.getAddress().getPort(), edge.admin(), edge.logFile());
+        try (var terminator = switch (name) {
+            case "caddy" -> Terminator.caddy(dir, front);
+            case "nginx" -> Terminator.nginx(dir, front);
+            default -> Terminator.haproxy(dir, front);
+        }) {
+            await().atMost(Cluster.PATIENCE).until(() -> Files.exists(terminator.authority()));
+            curl(terminator, SHOP, "--fail").orFail();
+
+            assertThat(curl(terminator, SHOP, "--fail", "--header", "Hang-Up: yes")
+                            .exit())
+                    .isNotZero();
+
+            assertThat(unanswered).hasValue(1);
+        } finally {
+            dying.stop(0);
         }
     }
 
