@@ -1,4 +1,4 @@
-// A fleet that was once recovered is stopped, its bucket is emptied, and `init` is run.
+// A fleet that was once recovered is stopped, its bucket and its --data are emptied, and `init` is run.
 // Right: `init` refuses, or the hostname is not served at a generation that it has had. CONTROL=1 runs `recover` instead.
 const { CONTROL, answer, reproduce, run, served, wipe } = require("./lib/recovery-helper.cjs");
 
@@ -15,6 +15,7 @@ reproduce(async (fleet) => {
   await fleet.order("recover");
   const before = await serveOnce();
   await wipe(fleet);
+  require("node:fs").rmSync(`${fleet.dir}/box-1`, { recursive: true });
   if ((await run(fleet, CONTROL ? ["recover", "--none-cut-off"] : ["init"])).code !== 0)
     return { right: true, figure: "the command refused" };
   await fleet.order("hosts", "add", shop);

@@ -20,6 +20,6 @@ If that is sound and still lists it, and no release of its own can have landed, 
 
 **Tests.** `LostBindingTest`, and `DamageIT.anOwnerWritesItsLostBindingBack`. An older test that expected the slot to go dark now kills the owner first.
 
-**Cost.** Conditional reads of up to a twentieth of the spare rate, only for slots with state, and none while the bucket is strained.
+**Cost.** Conditional reads of up to a twentieth of the spare rate, and an eighth of that while the bucket is strained; see [F141](F141-stateless-owner-never-checks.md).
 
 **What is open** is shown by `open-bugs/K15-state-dies-with-its-owner.cjs`, which is expected to fail.

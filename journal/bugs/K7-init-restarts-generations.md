@@ -15,7 +15,8 @@ When no box sees it, the store's clock is the only memory left. So a slot's firs
 | The first claim takes the clock in milliseconds | Not built. It would also clear the generations of a cluster that had been recovered. But `recover` takes milliseconds too, so after a step back of the clock it could start below a young slot. No step harms a fleet that was never recovered, and that promise stays. |
 | The first claim takes it in seconds | **Kept.** |
 
-**What is left.** After a `recover`, generations are in milliseconds, and a later `init` starts below them. The third row shows why both cannot be had: each command would have to start above the other, knowing only a clock that may step.
+**What is left.** After a `recover`, generations are in milliseconds, and a later `init` starts below them. A box that remembers the higher floor keeps out of the new cluster, and names `recover`
+(`DamageTest.boxesThatRememberARecoveryKeepOutOfSuchABucketUntilTheNext`). With no such box, the third row shows why both cannot be had: each command would have to start above the other, knowing only a clock that may step.
 `open-bugs/K7-init-restarts-generations.cjs` shows it, and is expected to fail. It also takes a slot that has moved less than once a second over its life, and one that a 0.4.0 box claims first still starts at 1.
 
 **Tests.** `RecoveryTest.initRefusesABucketThatWasEmptiedUnderAFleet` fails on 0.4.0, and `DamageTest.generationsRiseThoughAnEmptiedBucketIsTakenForANewOne` without the clock. The first case and its control pass.

@@ -178,7 +178,8 @@ final class BoxOptions {
     /** An agent with its ports open and its health checked, which has yet to start. */
     Agent open(TrafficThread traffic, @Nullable GuardLink guard, Agent.AppKind kind) throws IOException {
         AdminServer server = admin.server();
-        var memory = new MemoryFile(data);
+        var memory = new MemoryFile(
+                data, bucket.location() + " at " + bucket.config().endpoint());
         Runtime.getRuntime().addShutdownHook(new Thread(memory::flush));
         var agent = new Agent(settings(), traffic, guard, kind, memory);
         agent.serveAdmin(server);

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.box.Memory;
+import lamplighter.protocol.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
 
 /** A box's {@link Memory}, in its data folder. A thread of its own writes the latest, so a bad disk stops nothing else. */
@@ -25,6 +26,15 @@ final class MemoryFile implements Memory {
     private static final System.Logger LOG = System.getLogger(MemoryFile.class.getName());
     private static final int FLUSH_SECONDS = 2;
 
+    private record Stored(String bucket, Seen seen) {
+        Stored {
+            requireNonNull(bucket);
+            requireNonNull(seen);
+        }
+    }
+
+    private final String bucket;
+    private final Optional<Stored> last;
     private final Path file;
     private final Path draft;
     private final AtomicReference<@Nullable Seen> unwritten = new AtomicReference<>();
@@ -32,19 +42,32 @@ final class MemoryFile implements Memory {
             Thread.ofPlatform().name("memory").daemon().factory());
     private boolean failing;
 
-    MemoryFile(Path data) {
+    /** @param bucket its address, with the endpoint and the prefix */
+    MemoryFile(Path data, String bucket) {
+        this.bucket = bucket;
         file = data.resolve("bucket-seen.json");
         draft = data.resolve("bucket-seen.json.new");
+        last = read();
     }
 
     @Override
     public Optional<Seen> recall() {
+        return last.filter(stored -> stored.bucket().equals(bucket)).map(Stored::seen);
+    }
+
+    @Override
+    public Optional<RosterHead.Position> recallElsewhere() {
+        return last.filter(stored -> !stored.bucket().equals(bucket))
+                .map(stored -> stored.seen().roster());
+    }
+
+    private Optional<Stored> read() {
         try {
-            Optional<Seen> seen = Json.decode(Files.readAllBytes(file), Seen.class);
-            if (seen.isEmpty()) {
+            Optional<Stored> stored = Json.decode(Files.readAllBytes(file), Stored.class);
+            if (stored.isEmpty()) {
                 warn("is corrupt");
             }
-            return seen;
+            return stored;
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
@@ -68,7 +91,7 @@ final class MemoryFile implements Memory {
     }
 
     private void write() {
-        byte[] body = Json.encode(requireNonNull(unwritten.getAndSet(null)));
+        byte[] body = Json.encode(new Stored(bucket, requireNonNull(unwritten.getAndSet(null))));
         try {
             Files.deleteIfExists(draft);
             Files.write(draft, body, CREATE_NEW, SYNC);

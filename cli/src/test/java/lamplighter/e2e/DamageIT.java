@@ -1,6 +1,7 @@
 package lamplighter.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -60,6 +61,25 @@ class DamageIT {
         assertThat(box.log()).contains("since this node last ran");
         cluster.ok("recover");
         assertServedAbove(forgotten, 1);
+    }
+
+    @Test
+    void aBoxThatHasRunOnACopyOfTheBucketKeepsOutAndHaltsNobody() throws IOException {
+        Path data = Files.createDirectory(dir.resolve("drill"));
+        Files.move(backUp(), data.resolve(cluster.storeDisk().getFileName()));
+        try (Cluster drill = Cluster.start(data)) {
+            drill.ok("recover");
+            Daemon lent = drill.box("b");
+            await().atMost(Cluster.PATIENCE).until(() -> lent.log().contains("joined as incarnation"));
+            assertThat(lent.terminate()).isZero();
+        }
+        Files.move(data.resolve("b"), dir.resolve("b"));
+
+        Daemon back = cluster.box("b");
+
+        await().atMost(Cluster.PATIENCE).until(() -> back.log().contains("at another address"));
+        edge.increment(SHOP);
+        assertThat(cluster.run("status").out()).doesNotContain("HALTED");
     }
 
     @Test

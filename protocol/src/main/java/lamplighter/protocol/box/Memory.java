@@ -32,8 +32,13 @@ public interface Memory {
         }
     }
 
-    /** What was last kept before this agent started. */
+    /** What was last kept before this agent started, if the bucket had the same address then. */
     Optional<Seen> recall();
+
+    /** Where the roster stood, if it had another. That may have been a copy, which says nothing about this bucket. */
+    default Optional<RosterHead.Position> recallElsewhere() {
+        return Optional.empty();
+    }
 
     /** It must not block. */
     void keep(Seen seen);

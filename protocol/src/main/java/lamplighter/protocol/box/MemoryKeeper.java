@@ -29,6 +29,7 @@ final class MemoryKeeper {
             bindings.putAll(seen.bindings());
             follower.remember(seen.roster(), seen.damage());
         });
+        memory.recallElsewhere().ifPresent(follower::rememberElsewhere);
     }
 
     Map<Integer, SeenBinding> bindings() {

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param restarts apps that an operator wants restarted, each with the write that asked; the owner removes them once done
  * @param failedOn for each app that does not start, the boxes that have given the slot away for it
  * @param awaits earlier owners that may still have been riding out an outage when the slot was claimed
+ * @param claim the sequence of the write that began this generation; null once 0.4.0 has written it
  */
 public record Binding(
         int slot,
@@ -59,7 +60,8 @@ public record Binding(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<Owner> awaits,
 
-        @Nullable PurgeHistory purgeHistory) {
+        @Nullable PurgeHistory purgeHistory,
+        @Nullable Long claim) {
 
     public static final String PREFIX = "apps/";
     public static final int MAX_STATE_BYTES = 4096;
@@ -113,6 +115,7 @@ public record Binding(
                 new TreeMap<>(),
                 new TreeMap<>(),
                 List.of(),
+                null,
                 null);
     }
 
@@ -158,7 +161,8 @@ public record Binding(
                 restarts,
                 failedOn,
                 awaits,
-                purgeHistory);
+                purgeHistory,
+                claim);
     }
 
     /** Asks the owner to restart one app. New code may start where the old did not, so its failures are forgotten. */
@@ -182,7 +186,8 @@ public record Binding(
                 asked,
                 failures,
                 awaits,
-                purgeHistory);
+                purgeHistory,
+                claim);
     }
 
     /** @param done as in {@link #restarts}; an app that was asked for again meanwhile stays */
@@ -204,7 +209,8 @@ public record Binding(
                 left,
                 failedOn,
                 awaits,
-                purgeHistory);
+                purgeHistory,
+                claim);
     }
 
     /**
@@ -239,7 +245,8 @@ public record Binding(
                 new TreeMap<>(),
                 new TreeMap<>(),
                 List.of(),
-                purgeHistory);
+                purgeHistory,
+                claim);
     }
 
     /** Raises the generation, and carries out the order. */
@@ -270,7 +277,8 @@ public record Binding(
                 new TreeMap<>(),
                 failures,
                 unconfirmed,
-                history);
+                history,
+                sequence + 1);
     }
 
     /**
@@ -297,7 +305,8 @@ public record Binding(
                 restarts,
                 failures,
                 awaits,
-                purgeHistory);
+                purgeHistory,
+                claim);
     }
 
     /** Whether this is a later version with the same owner and states: that write landed, and an operator amended it. */
@@ -327,6 +336,7 @@ public record Binding(
                 restarts,
                 failedOn,
                 awaits,
-                purgeHistory);
+                purgeHistory,
+                claim);
     }
 }

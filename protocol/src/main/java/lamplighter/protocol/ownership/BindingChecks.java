@@ -17,10 +17,14 @@ final class BindingChecks {
     /** Of the spare rate, for the whole fleet's checks. */
     private static final double SHARE = 0.05;
 
+    /** A bucket that is slow or throttles gets this many times fewer checks. */
+    private static final int SLOWER_WHEN_STRAINED = 8;
+
     private final OwnershipContext ownership;
     private final Context context;
     private final NavigableMap<Integer, Holding> held;
     private int last = -1;
+    private int turnsSkipped;
 
     BindingChecks(OwnershipContext ownership, NavigableMap<Integer, Holding> held) {
         this.ownership = ownership;
@@ -40,7 +44,9 @@ final class BindingChecks {
     private void checkNext() {
         Map.Entry<Integer, Holding> next = held.higherEntry(last);
         next = next == null ? held.firstEntry() : next;
-        if (next != null && ownership.leaseRunning() && !context.bucketHealth().strained(context.now())) {
+        boolean due = !context.bucketHealth().strained(context.now()) || ++turnsSkipped >= SLOWER_WHEN_STRAINED;
+        if (next != null && ownership.leaseRunning() && due) {
+            turnsSkipped = 0;
             last = next.getKey();
             next.getValue().checkBinding();
         }

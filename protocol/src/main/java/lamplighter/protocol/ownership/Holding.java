@@ -245,7 +245,7 @@ public final class Holding implements Tenure {
     /** Reads the binding again if it seems to have changed. The first look is only a hint, so it holds up no commit. */
     void checkBinding() {
         ETag known = tag;
-        if (!calling && !binding.states().isEmpty()) {
+        if (!calling) {
             context.bucket().get(Binding.key(slot()), known, result -> {
                 boolean differs = result instanceof GetResult.Found || result instanceof GetResult.Missing;
                 if (differs && !calling && known.equals(tag) && phase != Phase.OVER) {
@@ -369,7 +369,10 @@ public final class Holding implements Tenure {
                         confirm(amended, new ConditionalWrite.Landed(found.tag(), found.now()));
                         return;
                     }
-                    commits.putBack(lost.mayHaveLanded());
+                    boolean claimedSince = amended != null
+                            && amended.generation() > next.generation()
+                            && amended.sequence() > next.sequence();
+                    commits.putBack(lost.mayHaveLanded() || claimedSince);
                     found(lost.current());
                 }
             }
@@ -464,8 +467,8 @@ public final class Holding implements Tenure {
             } else {
                 ownership.reads().wentBack(slot(), "to other states than its owner had confirmed");
             }
-        } else if (phase == Phase.RELEASING && (current == null || releaseMayHaveLanded)) {
-            released();
+        } else if (phase == Phase.RELEASING) {
+            released(); // Even a single copy may have landed and been refused, if a balancer repeated it.
         } else {
             if (current != null) {
                 ownership.afterRosterRead(

@@ -100,6 +100,7 @@ public final class Holdings {
         heirRequests = new HeirRequests(context, follower);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
         var _ = new BindingChecks(ownership, held);
+        reads.checkFormer(self.box(), budget.as(Priority.COMMIT));
     }
 
     /** Any thread may ask. */

@@ -9,21 +9,22 @@ import org.jspecify.annotations.Nullable;
  * Enough of one version of a binding to tell whether another comes after it. The sequence alone cannot: each write on top
  * of an older version raises it again.
  *
- * @param owner the incarnation, or null once released
+ * @param owner null once released
+ * @param claim as in {@link Binding#claim}
  */
 public record SeenBinding(
         long sequence,
         String write,
         long generation,
-        @Nullable String owner) {
+        @Nullable Owner owner,
+        @Nullable Long claim) {
     public SeenBinding {
         requireNonNull(write);
     }
 
     static SeenBinding of(Binding binding) {
-        Owner owner = binding.owner();
         return new SeenBinding(
-                binding.sequence(), binding.write(), binding.generation(), owner == null ? null : owner.incarnation());
+                binding.sequence(), binding.write(), binding.generation(), binding.owner(), binding.claim());
     }
 
     /** How a version that was read later shows that the bucket went back, or null if it does not. */
@@ -33,6 +34,8 @@ public record SeenBinding(
             return "from write %d to %d".formatted(sequence, later.sequence);
         } else if (later.generation < generation) {
             return "from generation %d to %d".formatted(generation, later.generation);
+        } else if (later.generation > generation && later.claim != null && later.claim <= sequence) {
+            return "from write %d, and was claimed".formatted(sequence);
         }
         boolean rivalWrite = later.sequence == sequence && !later.write.equals(write);
         boolean rivalOwner = later.generation == generation && later.owner != null && !later.owner.equals(owner);

@@ -3,9 +3,12 @@ package lamplighter.protocol.ownership;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,40 @@ final class SlotReads {
         lostAt.remove(slot);
         wrote(binding);
         return binding;
+    }
+
+    /**
+     * Compares each binding that this box last saw as its own, one at a time. It may be alone in knowing of the last writes,
+     * and the slot need never come back to it.
+     */
+    void checkFormer(String box, Context unhurried) {
+        var former = new TreeMap<>(seen);
+        former.values()
+                .removeIf(known -> known.owner() == null || !known.owner().box().equals(box));
+        checkFormer(former, unhurried);
+    }
+
+    private void checkFormer(NavigableMap<Integer, SeenBinding> left, Context unhurried) {
+        Map.Entry<Integer, SeenBinding> next = left.pollFirstEntry();
+        if (next == null) {
+            return;
+        }
+        int slot = next.getKey();
+        if (!next.getValue().equals(seen.get(slot))) { // A claim has compared it.
+            context.scheduler().execute(() -> checkFormer(left, unhurried));
+            return;
+        }
+        RetriedReads.object(unhurried, Binding.key(slot), found -> {
+            Binding binding = decode(slot, found);
+            String how = binding == null ? null : next.getValue().beliedBy(SeenBinding.of(binding));
+            if (how != null) {
+                wentBack(slot, how);
+                return;
+            } else if (binding != null && binding.generation() > next.getValue().generation()) {
+                seen.remove(slot, next.getValue());
+            }
+            checkFormer(left, unhurried);
+        });
     }
 
     /** Halts the fleet, once the caller has finished its step. */

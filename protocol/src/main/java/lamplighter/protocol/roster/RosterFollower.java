@@ -43,6 +43,7 @@ public final class RosterFollower {
 
     private @Nullable DamageReport report;
     private RosterHead.@Nullable Position remembered;
+    private RosterHead.@Nullable Position elsewhere;
     private @Nullable DamageReport rememberedReport;
 
     private StoreTime storeNow = new StoreTime(0);
@@ -62,10 +63,15 @@ public final class RosterFollower {
         halting = new HaltWriter(context, () -> refresh(() -> {}));
     }
 
-    /** Before the first read: what this node knew when it last ran. It counts for nothing in another cluster. */
+    /** Before the first read: what this node knew when it last ran. */
     public void remember(RosterHead.Position position, @Nullable DamageReport found) {
         remembered = position;
         rememberedReport = found;
+    }
+
+    /** As above, of a bucket at another address. Either may be the copy, so the node keeps out, and halts nobody. */
+    public void rememberElsewhere(RosterHead.Position position) {
+        elsewhere = position;
     }
 
     /** The newest roster seen, {@link Roster#EMPTY} before the first. Any thread may ask. */
@@ -241,7 +247,11 @@ public final class RosterFollower {
     }
 
     private void received(RosterHead read, GetResult.Found found, long knownRevision) {
-        if (head == null || isRecovered(read)) {
+        String objection = head == null ? objectionToJoining(read) : null;
+        if (objection != null) {
+            refuseToStart(objection);
+            finish();
+        } else if (head == null || isRecovered(read)) {
             catchUp(read, found, Roster.EMPTY);
         } else if (report != null) {
             halting.halt(read, found, report);
@@ -255,6 +265,21 @@ public final class RosterFollower {
         } else {
             finish(); // Our own write overtook this read.
         }
+    }
+
+    /** What it remembers is at odds with this roster, and is no proof against it. */
+    private @Nullable String objectionToJoining(RosterHead first) {
+        boolean otherAddress = elsewhere != null && evidence(elsewhere, first) != null;
+        boolean otherCluster = remembered != null
+                && !remembered.cluster().equals(first.cluster())
+                && remembered.floor() > first.floor();
+        if (!otherAddress && !otherCluster) {
+            return null;
+        }
+        return ("this box last ran on %s, which had come further. If the bucket was restored or emptied, run"
+                        + " 'lamplighter recover'. If that was another fleet, delete bucket-seen.json in the box's --data,"
+                        + " and start it again")
+                .formatted(otherAddress ? "this cluster at another address" : "another cluster in this bucket");
     }
 
     private boolean isRecovered(RosterHead read) {
@@ -307,11 +332,13 @@ public final class RosterFollower {
     private @Nullable DamageReport rememberedAgainst(RosterHead first) {
         if (rememberedReport != null && rememberedReport.concerns(first)) {
             return rememberedReport;
-        } else if (remembered == null || first.mayFollow(remembered)) {
-            return null;
         }
-        DamageReport evidence = remembered.betrayed(wentBack(remembered, first) + " since this node last ran" + REMEDY);
-        return evidence.concerns(first) ? evidence : null;
+        return remembered == null ? null : evidence(remembered, first);
+    }
+
+    private static @Nullable DamageReport evidence(RosterHead.Position before, RosterHead first) {
+        DamageReport evidence = before.betrayed(wentBack(before, first) + " since this node last ran" + REMEDY);
+        return !first.mayFollow(before) && evidence.concerns(first) ? evidence : null;
     }
 
     private void unusable(String reason) {

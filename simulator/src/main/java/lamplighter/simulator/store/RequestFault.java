@@ -17,7 +17,9 @@ public enum RequestFault {
     /** A 404 for a get, or for a put with If-Match, though the object is there. */
     FALSE_404(0),
     /** Fails at once for the caller, and is carried out up to four minutes later. */
-    LANDS_LATE(0);
+    LANDS_LATE(0),
+    /** A balancer sends it a second time, so a put that lands is answered with 412. */
+    REPEATED(0);
 
     private final double referenceShare;
 

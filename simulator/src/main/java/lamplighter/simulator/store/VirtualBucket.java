@@ -169,6 +169,14 @@ final class VirtualBucket implements Bucket {
                     decision = notFound == null ? decision : notFound;
                     decideWithin(latency);
                 }
+                case REPEATED -> {
+                    Supplier<R> once = decision;
+                    decision = () -> {
+                        var _ = once.get();
+                        return once.get();
+                    };
+                    decideWithin(latency);
+                }
                 case ERROR_AFTER -> {
                     fail(latency, INTERNAL_ERROR);
                     decideWithin(latency);

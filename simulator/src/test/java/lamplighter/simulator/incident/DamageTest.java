@@ -68,6 +68,29 @@ class DamageTest extends Incident {
     }
 
     @Test
+    void boxesThatRememberARecoveryKeepOutOfSuchABucketUntilTheNext() {
+        open(3, 1);
+        fleet.operator().recover(_ -> {});
+        runUntil(() -> !fleet.operator().isRecovering());
+        everythingIsServed();
+        long generation = shop().generation();
+        runFor(2);
+        edge().powerOff();
+        fleet.boxes().forEach(Machine::powerOff);
+        fleet.store().table().restore(Map.of());
+        fleet.makeCluster();
+        fleet.importHostnames();
+
+        fleet.boxes().forEach(Machine::start);
+        runFor(30);
+
+        assertThat(fleet.boxes()).noneMatch(this::serves);
+        fleet.operator().recover(_ -> {});
+        runUntil(() -> fleet.boxes().stream().anyMatch(this::serves));
+        assertThat(shop().generation()).isGreaterThan(generation);
+    }
+
+    @Test
     void anEmptyDiskIsNotQuietlyFilledAgain() {
         open(5, 1);
 

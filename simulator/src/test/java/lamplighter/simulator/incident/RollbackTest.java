@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import lamplighter.protocol.Event;
@@ -10,6 +11,7 @@ import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.RosterHead;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
@@ -150,6 +152,42 @@ class RollbackTest extends Incident {
         fleet.store().table().putBack(Binding.key(shop().slot()), earlier);
         owner.start();
         runFor(40);
+
+        itIsHaltedUntilRecovered();
+    }
+
+    @Test
+    void itDoesSoThoughAnotherBoxHasClaimedTheSlotAndWrittenPastIt() {
+        BoxMachine owner = owner();
+        StoredObject earlier = fleet.store().table().peek(Binding.key(shop().slot()));
+        post();
+        post();
+        runFor(1.1);
+        owner.powerOff();
+        fleet.store().table().putBack(Binding.key(shop().slot()), earlier);
+        runUntilShopLeaves(owner);
+        runFor(2);
+        post();
+        post();
+
+        owner.start();
+        runFor(20);
+
+        itIsHaltedUntilRecovered();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void anOwnerThatHasCommittedNothingNoticesToo(int slowerByMillis) {
+        int slot = history.catalog().row(SimulatedFleet.hostname(1)).slot();
+        StoredObject earlier = fleet.store().table().peek(Binding.key(slot));
+        IncarnationHistory first = history.owner(slot);
+        fleet.boxes().forEach(box -> box.uplink().slow(Duration.ofMillis(slowerByMillis), FOR_GOOD));
+        complete(fleet.operator().drain(first.lastBeat().profile().box()));
+        runFor(20);
+
+        fleet.store().table().putBack(Binding.key(slot), earlier);
+        runFor(slowerByMillis == 0 ? 15 : 90);
 
         itIsHaltedUntilRecovered();
     }
