@@ -12,6 +12,15 @@
 
 **Cost.** None: such an edge can serve nothing.
 
-**What is left.** An edge that is cut off together with some boxes hears from them that the bucket is away, and takes that for an outage of the whole bucket.
+## An edge that was cut off with some boxes
 
-**What is open** is shown by `open-bugs/F43-isolated-edge-stays-ready.cjs`, which is expected to fail.
+That fix left a gap. Such an edge heard from its boxes that the bucket was away, and took that for an outage of the whole bucket. An edge that woke from a pause also gave 404 until its first read.
+
+**Cause.** The 404 rested on an inference: nobody can add a hostname while the boxes have no bucket. No box can know that.
+
+**Fix.** A 404 needs a read of the catalog that began in the last 3 s (`CatalogFollower.isFresh`), and so does that of `/v1/ask`. Readiness stays an inference, since turning unready on losing only the
+bucket would remove every edge in an outage. It takes the word of over half of the boxes. An edge that is cut off with more than that stays ready, and refuses the names that it does not know.
+
+**Tests.** `anEdgeThatIsCutOffWithSomeBoxesCallsNoNameUnknownAndIsReadyOnlyWithMostOfThem` and `anEdgeThatWakesFromAPauseCallsNoNameUnknownBeforeItHasRead`. On real processes, with one of two boxes, the edge was unready after 16 s.
+
+**Cost.** In any outage of over 3 s, an unknown hostname gets 503 and not 404. If half of the boxes die in an outage, every edge is unready until it ends.

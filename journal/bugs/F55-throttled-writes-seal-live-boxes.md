@@ -23,10 +23,9 @@ It only ever delays a seal, so the models, in which no step is forced, are uncha
 
 **Cost.** After an outage of writes the grace starts up to three calls later, which was not measured on real processes.
 
-**What is left.** Fleets of 6 and 60 were simulated for 60 s with 30, 50, 65, 80 and 97% of writes throttled or failing, under two seeds. The four runs in which 65% failed with
+**What that left.** Fleets of 6 and 60 were simulated for 60 s with 30, 50, 65, 80 and 97% of writes throttled or failing, under two seeds. The four runs in which 65% failed with
 no throttle each sealed one live box, and the other 36 none. The likely cause is a warden whose own writes were lucky, while leases were not stretched.
 Demanding that the verdicts in a row also span a second still sealed a box in 4 of 80 such runs, and was not kept.
-`nobodyIsSealedWhileTwoWritesInThreeFail` in `KnownGapsTest` shows this, and is expected to fail.
 
 **Campaigns.** Each is a first run, with the two new faults. None had a failure.
 
@@ -35,3 +34,35 @@ Demanding that the verdicts in a row also span a second still sealed a box in 4 
 | The first fixes of F55 to F57 | 2,000 small, from 91000001 |
 | With F93's | 5,000 small, from 92000001; 16 of the reference size, from 92500001 |
 | With F57's second part | 2,500 small, from 93000001 |
+
+## Writes that fail at random
+
+**Cause.** Three verdicts in a row are no rare luck when a third of the writes land, and dozens of boxes stand in for the wardens, each with only a few writes to judge by.
+Failures that are not throttles do not stretch leases either, so a box needed only 9 s of bad luck.
+
+**Fix.** Each step only delays a seal. The table has live boxes sealed in simulated spells of 60 s, with each step added to those before it.
+
+| step | 30 boxes, 65% fail | 30, 80% throttled | 300, 65% fail | 6, 65% fail |
+|---|---|---|---|---|
+| Before | 37 in 40 spells | 17 in 40 | 17 in 3, at 600 boxes | |
+| Twelve verdicts in a row, if failures and verdicts have been taking turns | 4 in 40 | 4 in 40 | 9 in 4 | |
+| While many boxes' beats come late, a silent box has 20 s (`LateBeats`) | 0 in 40 | at least 1 in 40 | 0 in 6 | 2 in 100 |
+| The same while two of the warden's last eight writes have failed | 0 in 100 | 2 in 200 | | 0 in 200 |
+| On either sign, a warden with a seal to make first wants twelve verdicts in a row | 0 in 40 | 0 in 160 | | 2 in 300 |
+
+Half of the writes failing had sealed 14 in 40 spells, and seals none in 40.
+
+**Tried.**
+
+| option | result |
+|---|---|
+| The 20 s on a slow bucket too | In a brown-out the mark named a later time than the seal came, and the last box knew of a death after 6.9 s, not 4.5. |
+| Wardens beat at once whenever two of eight writes have failed (5882a3e) | Under a throttle the extra beats hid it, and commits were slowed less. They probe only with a seal to make. |
+| Counting the failed writes of a total outage | It put off seals after the return, for no gain. Two failed reads in a row clear the count. |
+
+**Tests.** `nobodyIsSealedWhileWritesFailAtRandom` and `aBoxThatDiedAsTheyDidLeavesSoonAfterwards`.
+
+**Cost.** A death is known after 20 s, and not 7.2, if two boxes and a twentieth of the fleet have beaten over a second late in the last 5 s. That was not measured on real processes.
+
+**What no rule can remove.** A dead box and one whose every write fails leave the same bucket, and a death must be known in 45 s. So a warden that is lucky throughout can still seal a box that is not.
+Both cases in the last row came in the first 20 s of a spell, in a fleet with few writes to judge by. The box had stopped serving by then, so the harm is one needless failover.

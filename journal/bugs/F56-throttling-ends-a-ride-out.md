@@ -14,4 +14,15 @@ A field in the boxes' word was considered, but the mark needs no new message, an
 
 **Cost.** When all wardens have been silent for over 5 s, a withdrawal waits for the first mark of the box that takes over, and up to 0.9 s more.
 
-**What is left.** It takes up to 5 s to see that the mark is late. A box whose short lease runs out in those first seconds of an outage still stops until the bucket is back.
+**What is left.** A box that stalls in the first seconds of an outage stops until the bucket is back, in two ways:
+
+- Its short lease runs out before its witnesses know of the outage, which takes 2 s, or 5 s for one of writes alone. They withdraw.
+- Its links stall before it has sent the first beat that the outage holds up, which is at most 4.2 s. That beat names no witnesses, and may land unseen. This one was found by reading.
+
+**Why it cannot be closed.** Let the outage begin just after the short lease has run out. The witnesses must have withdrawn, or no death would be fast, and a warden has sent the seal.
+That write may land at any time, and nobody can learn its fate until the bucket is back. So the box must not serve. The same holds for a beat without witnesses, which a box must send if it is to outlive its edges.
+
+The span could be shortened: a witness could wait until a write that began after the silence has landed, and a box could land one more beat before it gives its witnesses up. Neither was built.
+The first needs a new message, and the second takes one write from the half second in which a box with a short lease of 1 s must beat.
+
+`aBoxThatStallsAsWritesBeginToBeThrottledRidesOnAfterwards` in `KnownGapsTest` shows the first, and is expected to fail.

@@ -10,4 +10,13 @@
 
 **Left to try.** Profile the agents' threads in that drill, with both releases.
 
-**Test.** None. The simulator gives work no cost in time, so it cannot show this.
+## A box that kept being sealed was given slots again
+
+**Cause.** Probation ended by the clock, after four minutes at most, even if the box was still lapsing. Any life of five minutes cleared the strikes, even one spent on probation.
+
+**Fix.** `Strikes`. Probation ends only once the lease has been kept throughout. Each failure after a probation doubles the next, up to 34 hours, and strikes are cleared by five steady minutes *after* it, or by a clean restart.
+Barring such a box for good was weighed: a fault that has passed would then need an operator for each box. Crashes within a probation count only up to four minutes, or one bad deploy would bar a fleet for a day.
+
+**Tests.** `ProbationTest`. A box that starves 70 s after it gets slots is given them 8 times in an hour, the last after 16 minutes.
+
+**Cost.** A box that was mended in place waits out its probation, unless it is restarted.

@@ -1,4 +1,4 @@
-# K28: slots move as unreachable after an outage, with no path cut (open)
+# K28: slots move as unreachable after an outage, with no path cut
 
 **Found by.** The soak of 600 boxes on one machine; see [the release check](../release-check.md).
 
@@ -11,6 +11,13 @@ Where load slows some boxes and not others, the quick ones answer most pings. Wi
 
 **Tried.** No reports for 10 s after the bucket returns. That moved nothing at 1.5 s, and still made 80 releases at 4 s. It only moves the limit, and was not kept.
 
-**Left to try.** Count a late answer as proof of a path, and judge strain by the share of boxes that are slow. The 44 s were not looked into.
+Judging strain by the share of boxes that answer late was weighed next. A box that is 3 s late loses its link and gives no answers at all, and in its first second it looks just like one that is cut off. Only the outage tells them apart.
 
-**Test.** `boxesThatAnswerLateAfterAnOutageKeepTheirSlots` in `KnownGapsTest`, expected to fail.
+**Fix.** During an outage, and afterwards for twice its length and 60 s at most, an edge reports a box only once it has failed for 30 s without a break, or another edge reports it (`OutageSurge`).
+The limit is for each box, so outages that keep coming cannot hide a cut.
+
+The first version left four of six cut boxes with their slots after 50 s: a box read the reports after 24 s, and then not until 48 s. That gap grows by only a fifth once it is over 5 s.
+
+**Tests.** `boxesThatAnswerLateAfterAnOutageKeepTheirSlots` and `aPoolThatIsCutOffIsEmptiedInTimeThoughOutagesKeepComing` in `PartialLossTest`.
+
+**Cost.** A box that really is cut off in that time hands its slots over after 30 to 50 s, and not 3, and an edge that is at fault turns unready as much later.

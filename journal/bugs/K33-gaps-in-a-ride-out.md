@@ -10,4 +10,12 @@ The dark moment would then be that of one call and not three, but there would st
 So one restart stops the fleet. Riding on a quorum alone is unsafe, as the planted bug `07-rides-on-a-quorum` shows. Not tried: riding on a quorum, with a quorum of withdrawals as the proof, which would make
 [K25](K25-box-lost-with-its-witnesses.md) take only two lost witnesses.
 
+**Why neither has a fix that keeps the other promises.**
+
+- Only a stored write can pass a slot on, and an outage can begin after that write was sent and before anyone has its answer. The old owner must then take it as landed, and the heir as lost, or both might serve.
+  Fewer calls make that moment shorter, never empty.
+- Every set of witnesses on which a box may ride must meet every set whose withdrawal proves that it has stopped. If it rides on any two of three, the proof takes two. A site that is lost with two witnesses then needs
+  `confirm-down`, where today it takes the loss of all three; and a warden of 0.4.0, which accepts one withdrawal, would let a second copy start. A restarted edge could vouch again only from a record on its disk,
+  and would need the roster, the catalog and a key that boxes know, all without the bucket. That is a new kind of edge, and was not built.
+
 **Test.** `aSlotThatIsBetweenOwnersIsServedThroughAnOutage` and `aRideOutOutlastsOneEdgeOfThree` in `KnownGapsTest`, expected to fail.
