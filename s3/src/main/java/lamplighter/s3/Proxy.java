@@ -30,9 +30,9 @@ public record Proxy(String host, int port, @Nullable String login) {
 
     /** Whether {@code NO_PROXY} names the host, a domain above it, or every host. */
     static boolean isExempt(Address store, String noProxy) {
-        String host = "." + store.peerName();
+        String host = "." + store.peerName().replaceFirst("\\.$", "");
         return Stream.of(noProxy.toLowerCase(Locale.ROOT).split("[,\\s]+"))
-                .map(entry -> "." + entry.replaceFirst("^\\*?\\.", ""))
+                .map(entry -> "." + entry.replaceAll("^\\*?\\.|\\.$", ""))
                 .anyMatch(entry ->
                         entry.equals(".*") || host.endsWith(entry) || (host + ":" + store.port()).endsWith(entry));
     }

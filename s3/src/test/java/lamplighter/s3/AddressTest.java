@@ -69,6 +69,9 @@ class AddressTest {
         "https://s3.store.example, 'localhost, .Store.example', false",
         "https://s3.store.example:9000, s3.store.example:9000, false",
         "https://s3.store.example, *, false",
+        "https://s3.store.example., '', true",
+        "https://s3.store.example., store.example, false",
+        "https://s3.store.example, store.example., false",
         "http://s3.store.example, '', false"
     })
     void theProxyIsForTlsToHostsThatAreNotExempt(URI endpoint, String noProxy, boolean proxied) {
