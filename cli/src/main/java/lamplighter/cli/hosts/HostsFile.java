@@ -122,6 +122,10 @@ final class HostsFile {
         if (!layout.header().isEmpty() && cells.size() > layout.header().size()) {
             throw new IllegalArgumentException("it has more columns than the header");
         }
+        if (Layout.namesBothColumns(cells)) {
+            throw new IllegalArgumentException(
+                    "it is a second header, unlike the first; give each table a file of its own");
+        }
         String written = cell(cells, hostnameColumn);
         String app = cell(cells, appColumn);
         if (written.isEmpty()) {

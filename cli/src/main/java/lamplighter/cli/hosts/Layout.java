@@ -89,6 +89,10 @@ record Layout(char delimiter, List<String> header, int bodyOffset, long bodyLine
         return names(header).indexOf(APP);
     }
 
+    static boolean namesBothColumns(List<String> cells) {
+        return names(cells).containsAll(List.of(HOSTNAME, APP));
+    }
+
     List<String> ignoredColumns() {
         return header.stream()
                 .filter(cell -> !List.of(HOSTNAME, APP, "").contains(name(cell)))

@@ -69,6 +69,7 @@ class HostsFileTest {
     void whatCouldBeMisreadIsAProblemThatNamesItsLine() {
         assertProblem("a.example\n\nb..example\n", "line 3: 'b..example' is not a hostname");
         assertProblem("a.example,shop\n", "line 1: a file with several columns needs the header");
+        assertProblem("hostname,app\na.example,x\napp,hostname\ny,b.example\n", "line 3: it is a second header");
         assertProblem("Domains\na.example\n", "line 1: 'Domains' has no dot");
         assertProblem("hostname,app\na.example,x\nTotal,1\n", "line 3: 'Total' has no dot");
         assertProblem("a.example\nhostname\nb.example\n", "line 1: 'a.example' stands above the header");
