@@ -29,7 +29,7 @@ Any other commit is confirmed only after one more read, which ends the incarnati
 
 The write itself cannot be stopped, and one that was merely delayed needs no sleeper. So it is undone: a binding with an owner or state,
 in an unopened slot and at a generation no higher than the roster's floor, is *left over*. Whoever opens the slot clears it, and a later
-`recover` replaces it. Opening already met that object, when its create was refused, so only a leftover costs any more requests.
+`recover` replaces it, [if the store is of that kind](bugs/F150-second-recover-clears-restored-slots.md). Opening already met that object, when its create was refused, so only a leftover costs any more requests.
 
 ## Runs
 

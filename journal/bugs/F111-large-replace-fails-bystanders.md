@@ -18,5 +18,4 @@ was not built.
 
 **Test.** `aMoveThatCannotFitAHoldIsRefusedWhole` and `thousandsOfSlotsAreHandedOverAFewHundredAtATime` in `HeldRequestsTest`.
 
-**Cost.** Such a file must be split, and its parts are then separate changes. A removal of names from more slots than one wave,
-under a live wildcard, is paced but not refused, and may outlast the hold.
+**Cost.** Such a file must be split, and its parts are then separate changes. [F132](F132-held-names-wait-for-other-slots.md) has the changes that this count missed.

@@ -13,6 +13,9 @@ only what it first read. The roster had the same fault: a stalled `drain` undid 
 brought an old value back. Those now replay the roster's steps since their first read, and do not write a change that has held at
 any of them. See [a command's targets](../command-targets.md).
 
+**A second way in.** That fix trusted a refusal if only one copy had been sent. An independent test of the core then showed that a balancer may send a put twice. So any write that is 32 versions behind
+is unknown. To keep a writer that was merely slow from meeting that, one that has taken over half a second reads the head again before it writes. `UnknownOutcomeTest` shows both.
+
 **Tried and weighed.** Keeping more writes in the head only moves the fault. Looking for the command's own write in the roster
 would miss the case where it never landed and a repeat did.
 

@@ -29,6 +29,9 @@ A backup in which 0.4.0 made the deletion still has no evidence for the third ro
 which vouched for the old state. And a move that a deletion cancelled left a deleted row with another slot's floor, which cast doubt on the name's next app. Now every row of an app
 starts at or above the floors of its name's deleted rows, and of its own lowest. A copy that spans both a deletion and a whole collection still has no evidence.
 
+**And a move got past it.** A copy from between the two commits of a move kept the move into an app that `recover` had left without hostnames, and an edge finished it. A reading by an independent tester found that. Such moves are cancelled.
+The exemption for wildcards was [broken as well](F129-raised-wildcard-vouches-for-any-state.md), and is gone.
+
 **Options.** Purging the state in `recover` is simpler, and destroys a living customer's data in the fourth row. A birth number in both row and binding would be
 exact, but a row's stored form is positional, so that needs a new format, and would not help a backup that exists already.
 

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
             "  ride-out=on|off   Whether witnessed boxes serve reads through a bucket outage of any length.",
             "  orphan-wait=D     0s to 60s. How long edges hold a request for a hostname whose box is known dead.",
             "  retry-reads=on|off  Whether a GET or HEAD that a dead box left unanswered goes to the next owner.",
-            "  slots=N           How many objects new apps are spread over. Only a lower budget lowers it.",
+            "  slots=N           How many objects new apps are spread over. Only setting a budget can lower it.",
             "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
         })
 final class SetCommand extends OperatorCommand {

@@ -49,7 +49,7 @@ public final class StatusCommand extends ReportingCommand {
         var json = object().put("ok", status.allServed())
                 .put("settled", status.settled())
                 .put("halted", roster.halt())
-                .put("hostnames", status.catalog().hostnames())
+                .put("hostnames", status.hostnames())
                 .put("dark", status.darkHostnames())
                 .put("slots", roster.slots())
                 .put("moving_slots", status.movingSlots())
@@ -80,7 +80,7 @@ public final class StatusCommand extends ReportingCommand {
             summary.row("HALTED", roster.halt());
         }
         status.splitApps().forEach(app -> summary.row("SPLIT", SplitApp.complaint(app)));
-        summary.row("Hostnames", Words.number(status.catalog().hostnames()) + ", " + darkness(status))
+        summary.row("Hostnames", Words.number(status.hostnames()) + ", " + darkness(status))
                 .row("Slots", Words.number(roster.slots()) + ", " + movement(status))
                 .row("Boxes", status.boxes().isEmpty() ? "none" : phrase(tally(status.boxes(), BoxReport::state)))
                 .row(

@@ -65,7 +65,7 @@ final class ShowAppCommand extends ReportingCommand {
 
     private static List<String> hostnames(AppReport report, Row.Status status) {
         return report.rows().stream()
-                .filter(row -> row.status() == status)
+                .filter(row -> row.status() == status && row.isOfAHostname())
                 .map(Row::hostname)
                 .toList();
     }

@@ -35,6 +35,9 @@ public record Row(
     /** The floor of a tombstone that only makes ready for a hostname, and whose slot therefore needs no fence. */
     public static final long NEVER_LIVE = -1;
 
+    /** No hostname starts so. */
+    private static final String STRAY = "-slot-";
+
     private static final String SAME_AS_HOSTNAME = "=";
 
     /** Follows the status. */
@@ -95,6 +98,23 @@ public record Row(
     /** Whether it holds the hostname's requests for its own app, while other rows' slots are fenced. */
     public boolean isArriving() {
         return app.equals(movingTo);
+    }
+
+    /**
+     * A tombstone of no hostname, which keeps this row's slot known to the app once the row has left it. A {@link SplitApp} may
+     * have state there, and its deletion must find that.
+     */
+    public Row asStray(long newVersion) {
+        return new Row(STRAY + slot, app, slot, NEVER_LIVE, Status.REMOVED, newVersion);
+    }
+
+    /** False for the tombstones that only store a fact, under a name that no hostname can have. */
+    public boolean isOfAHostname() {
+        return !hostname.startsWith("-");
+    }
+
+    public boolean isStray() {
+        return hostname.startsWith(STRAY);
     }
 
     public boolean isLive() {

@@ -1,23 +1,14 @@
 package lamplighter.protocol.ownership;
 
 import lamplighter.protocol.Context;
-import lamplighter.protocol.Json;
-import lamplighter.protocol.bucket.ETag;
-import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.roster.RosterFollower;
-import lamplighter.protocol.roster.RosterHead;
 
 /**
  * Decides whether the store's word is enough to confirm a commit (rule 11). Where {@code If-Match} creates a missing key,
  * it is not: the write may have landed in a bucket that has lost the slot, which only a later read of the roster shows.
  */
 final class CommitConfirmer {
-    /** It exists only on such a store. */
-    private static final String KEY = RosterHead.SNAPSHOTS + "if-match-creates";
-
-    private static final ETag NO_VERSION = new ETag("0".repeat(32));
-
     private final Context context;
     private final RosterFollower follower;
     private boolean tested;
@@ -46,8 +37,8 @@ final class CommitConfirmer {
     }
 
     private void testStore() {
-        ConditionalWrite.start(context, new Write(KEY, NO_VERSION, Json.encode(context.uniqueId())), outcome -> {
-            if (outcome instanceof ConditionalWrite.Lost lost && lost.current() == null) {
+        StoreProbe.ifMatchCreates(context, creates -> {
+            if (!creates) {
                 // An emptied bucket would answer the same, but then this read ends the incarnation.
                 follower.refresh(() -> ifMatchMayCreate = false);
             }

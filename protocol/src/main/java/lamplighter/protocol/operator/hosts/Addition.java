@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Hostname;
@@ -34,6 +35,7 @@ final class Addition {
     private final boolean replace;
     private final Progress progress;
     private final FirstRead firstRead;
+    private final Fences fences;
     private final Set<String> names = new HashSet<>();
 
     /** The assignments that were true at the first read. Whatever has become of them since is left alone. */
@@ -44,10 +46,15 @@ final class Addition {
     /**
      * @param leaving removals that must end first; if there are any, nothing was decided
      * @param unprepared unless null, nothing was decided either
-     * @param moving the hostnames that are not live yet
+     * @param held the hostnames that are not live yet, and whose requests wait for that
+     * @param returning the others that are not, which nobody was serving
      */
     private record Decision(
-            List<String> leaving, @Nullable LargeMove unprepared, List<Assignment> moving, HostChanges.Added result) {}
+            List<String> leaving,
+            @Nullable LargeMove unprepared,
+            List<Assignment> held,
+            List<Assignment> returning,
+            HostChanges.Added result) {}
 
     Addition(
             Context context,
@@ -62,6 +69,7 @@ final class Addition {
         this.replace = replace;
         this.firstRead = firstRead;
         this.progress = progress;
+        fences = new Fences(context, progress);
         assignments.forEach(assignment -> CatalogDraft.include(names, assignment));
     }
 
@@ -73,16 +81,24 @@ final class Addition {
             LargeMove unprepared = decision.unprepared();
             if (unprepared != null) {
                 prepared = true;
-                return Session.once(context, session -> unprepared.prepare(session, writer, progress))
+                return Session.once(context, session -> unprepared.prepare(session, writer, fences, progress))
                         .thenCompose(_ -> run());
             }
-            return decision.moving().isEmpty()
-                    ? completedFuture(decision.result())
-                    : new Arrivals(context, writer, decision.moving(), progress)
-                            .finish()
-                            .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unfinished(failure)))
-                            .thenApply(_ -> decision.result());
+            return finish(decision.held(), decision.returning())
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unfinished(failure)))
+                    .thenApply(_ -> decision.result());
         });
+    }
+
+    /** Hostnames go live together, so many that return would keep the held ones waiting. */
+    private CompletableFuture<Void> finish(List<Assignment> held, List<Assignment> returning) {
+        return returning.size() < LargeMove.LARGE
+                ? arrive(Stream.concat(held.stream(), returning.stream()).toList())
+                : arrive(held).thenCompose(_ -> arrive(returning));
+    }
+
+    private CompletableFuture<Void> arrive(List<Assignment> moving) {
+        return new Arrivals(writer, fences, moving, progress).finish();
     }
 
     /** What {@link #run} would do, or the refusal that it would meet. Needs a writer that only rehearses. */
@@ -93,9 +109,7 @@ final class Addition {
                 return completedFuture(decision.result());
             }
             prepared = true;
-            return Session.once(context, Session::roster)
-                    .thenAccept(unprepared::check)
-                    .thenCompose(_ -> preview());
+            return Session.once(context, unprepared::check).thenCompose(_ -> preview());
         });
     }
 
@@ -113,11 +127,13 @@ final class Addition {
     private Decision decide(CatalogDraft draft) {
         fixTargets(draft);
         firstRead.checkAwaited();
-        var moving = new ArrayList<Assignment>();
-        List<Assignment> due = due(draft, moving);
+        var held = new ArrayList<Assignment>();
+        var returning = new ArrayList<Assignment>();
+        List<Assignment> due = due(draft, held);
         var leaving = new ArrayList<String>();
         Map<String, List<Row>> beneath = draft.removedByWildcard();
         var atOnce = new BitSet();
+        var served = new BitSet();
         long[] floors = new long[due.size()];
         int taken = 0;
         for (int i = 0; i < floors.length; i++) {
@@ -128,34 +144,39 @@ final class Addition {
                 leaving.add(hostname);
             }
             atOnce.set(i, !beneath.containsKey(hostname) && needsNoFence(draft, due.get(i)));
+            served.set(i, serving(draft, hostname) != null);
             floors[i] = draft.floorOver(hostname);
         }
-        LargeMove unprepared = prepared ? null : largeMove(draft, due);
+        LargeMove unprepared = prepared ? null : largeMove(draft, due, beneath);
         for (int i = 0; i < floors.length && leaving.isEmpty() && unprepared == null; i++) {
             Assignment assignment = due.get(i);
             if (atOnce.get(i)) {
                 draft.add(assignment.hostname(), assignment.appOrDefault(), floors[i]);
             } else {
                 draft.beginMove(assignment.hostname(), assignment.appOrDefault());
-                moving.add(assignment);
+                (served.get(i) ? held : returning).add(assignment);
             }
         }
         return new Decision(
                 leaving,
                 unprepared,
-                moving,
+                held,
+                returning,
                 new HostChanges.Added(due.size() - taken, taken, assignments.size() - due.size()));
     }
 
     /** Null unless the change is one. */
-    private static @Nullable LargeMove largeMove(CatalogDraft draft, List<Assignment> due) {
+    private static @Nullable LargeMove largeMove(
+            CatalogDraft draft, List<Assignment> due, Map<String, List<Row>> beneath) {
         var from = new TreeSet<Integer>();
         var served = new ArrayList<Assignment>();
         for (Assignment assignment : due) {
-            Row exact = draft.live(assignment.hostname());
-            Row serving = exact != null ? exact : draft.wildcardOver(assignment.hostname());
-            if (serving != null && serving.isLive() && !serving.app().equals(assignment.appOrDefault())) {
-                from.add(serving.slot());
+            Row serving = serving(draft, assignment.hostname());
+            if (serving != null
+                    && (!serving.app().equals(assignment.appOrDefault()) || !needsNoFence(draft, assignment))) {
+                if (!serving.app().equals(assignment.appOrDefault())) {
+                    from.add(serving.slot());
+                }
                 served.add(assignment);
             }
         }
@@ -164,9 +185,28 @@ final class Addition {
         }
         Map<String, Integer> slots = draft.slotsFor(due);
         var to = new TreeSet<Integer>();
-        served.forEach(assignment -> to.add(slots.get(assignment.appOrDefault())));
-        var move = new LargeMove(served.size(), from, to);
+        var fenced = new HashSet<>(from);
+        var past = new ArrayList<Row>();
+        due.forEach(assignment -> past.addAll(beneath.getOrDefault(assignment.hostname(), List.of())));
+        for (Assignment assignment : served) {
+            String app = assignment.appOrDefault();
+            to.add(slots.get(app));
+            draft.rowsOf(assignment.hostname()).stream()
+                    .filter(row -> !row.isLive() && !row.app().equals(app))
+                    .forEach(past::add);
+            if (draft.needsFenceIn(assignment.hostname(), app)) {
+                fenced.add(slots.get(app));
+            }
+        }
+        var move = new LargeMove(served.size(), from, fenced, to, past);
         return move.isLarge() ? move : null;
+    }
+
+    /** The live row that the hostname's requests go by, if any. */
+    private static @Nullable Row serving(CatalogDraft draft, String hostname) {
+        Row exact = draft.live(hostname);
+        Row row = exact != null ? exact : draft.wildcardOver(hostname);
+        return row != null && row.isLive() ? row : null;
     }
 
     private void fixTargets(CatalogDraft draft) {

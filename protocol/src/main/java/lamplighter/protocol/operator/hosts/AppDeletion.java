@@ -127,7 +127,9 @@ final class AppDeletion {
         if (current != null && current.holder().equals(app) && !current.isLeaving()) {
             return FirstRead.Age.LATER;
         }
-        return removal.ended(row) ? FirstRead.Age.KNOWN : firstRead.age(draft, row);
+        return removal.ended(row) || CatalogDraft.keepsFirstFloor(row)
+                ? FirstRead.Age.KNOWN
+                : firstRead.age(draft, row);
     }
 
     /** An app of this name has a later hostname. It is another app if a rival deletion has purged the one that we found. */

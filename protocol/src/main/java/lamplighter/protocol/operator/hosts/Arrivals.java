@@ -31,10 +31,15 @@ final class Arrivals {
     private record Round(Set<Row> unfenced, Map<Integer, Set<Integer>> sources) {}
 
     Arrivals(Context context, CatalogWriter writer, List<Assignment> moves, Progress progress) {
+        this(writer, new Fences(context, progress), moves, progress);
+    }
+
+    /** @param fences may have some of the tombstones fenced already */
+    Arrivals(CatalogWriter writer, Fences fences, List<Assignment> moves, Progress progress) {
         this.writer = writer;
         this.progress = progress;
         hostnames = moves.stream().map(Assignment::hostname).toList();
-        fences = new Fences(context, progress);
+        this.fences = fences;
         moves.forEach(move -> CatalogDraft.include(names, move));
     }
 

@@ -29,8 +29,12 @@ final class CatalogDraft {
     /** No hostname or app starts with this. */
     private static final String BENEATH = "?";
 
+    /** Nor with this. See {@link #raiseFloor}. */
+    private static final String FIRST_FLOOR = "-first-";
+
     /** An app's rows share one slot, unless it is split. Then the last of them in this order says where it is. */
     private static final Comparator<Row> CLAIM_TO_SLOT = Comparator.comparing(Row::isLive)
+            .thenComparing(row -> !row.isStray())
             .thenComparing(row -> row.status() != Row.Status.DELETED)
             .thenComparingLong(Row::version);
 
@@ -140,6 +144,11 @@ final class CatalogDraft {
         if (wildcard != null) {
             names.add(wildcard);
         }
+    }
+
+    /** Whether the row is no hostname's, and only keeps a floor of its app. */
+    static boolean keepsFirstFloor(Row row) {
+        return row.hostname().startsWith(FIRST_FLOOR);
     }
 
     /** A name that stands for the removed hostnames that the wildcard covers. Finding them reads every name page. */
@@ -305,8 +314,26 @@ final class CatalogDraft {
                 version));
     }
 
+    /** Asks at once for all that {@link #raiseFloor} needs for these wildcards. */
+    void needToRaise(List<Row> wildcards) {
+        need(wildcards.stream()
+                .flatMap(row -> Stream.of(row.app(), firstFloorOf(row)))
+                .toList());
+    }
+
+    private static String firstFloorOf(Row wildcard) {
+        return FIRST_FLOOR + wildcard.hostname().replace('.', '-');
+    }
+
+    /** The floor that the wildcard began with is kept in a tombstone, by which a recovery knows the app's state. */
     void raiseFloor(Row live, long floor) {
         if (floor > live.floor()) {
+            needToRaise(List.of(live));
+            String first = firstFloorOf(live);
+            Row kept = Row.ofApp(rowsOf(first), live.app());
+            if (kept == null || kept.status() == Row.Status.DELETED) {
+                put(new Row(first, live.app(), live.slot(), live.floor(), Row.Status.REMOVED, version));
+            }
             put(new Row(live.hostname(), live.app(), live.slot(), floor, Row.Status.LIVE, version));
         }
     }
@@ -318,19 +345,29 @@ final class CatalogDraft {
     void beginMove(String hostname, String app) {
         Row current = current(hostname);
         Row past = Row.ofApp(rowsOf(hostname), app);
-        boolean fromAnother =
-                current != null && !current.isArriving() && !current.app().equals(app);
-        // The row that it is taken from has a floor above all earlier ones, whose slots were fenced before it was live.
-        boolean fenced =
-                (past == null || (fromAnother && past.status() != Row.Status.DELETED)) && !wasWithoutHostname(app);
+        boolean fromAnother = isWithAnother(hostname, app);
         long highest = rowsOf(hostname).stream().mapToLong(Row::floor).max().orElse(Row.NEVER_LIVE);
-        long floor = fenced ? Row.NEVER_LIVE : Math.max(highest + 1, birthFloor(app)); // See FirstRead.
+        // See FirstRead.
+        long floor = needsFenceIn(hostname, app) ? Math.max(highest + 1, birthFloor(app)) : Row.NEVER_LIVE;
         int slot = past == null || fromAnother ? slotOf(app) : past.slot();
         endMove(hostname);
         if (current != null && fromAnother) {
             put(current.with(Row.Status.REMOVED, version).withMovingTo(app, version));
         }
         put(new Row(hostname, app, slot, floor, Row.Status.REMOVED, version, fromAnother ? null : app));
+    }
+
+    /** Whether a move of the hostname must also fence the slot of the app that it goes to. */
+    boolean needsFenceIn(String hostname, String app) {
+        Row past = Row.ofApp(rowsOf(hostname), app);
+        // The row that it is taken from has a floor above all earlier ones, whose slots were fenced before it was live.
+        return (past != null && (!isWithAnother(hostname, app) || past.status() == Row.Status.DELETED))
+                || wasWithoutHostname(app);
+    }
+
+    private boolean isWithAnother(String hostname, String app) {
+        Row current = current(hostname);
+        return current != null && !current.isArriving() && !current.app().equals(app);
     }
 
     /** Has edges hold the hostname until it falls to the wildcard of that app. Returns the row as it now stands. */
@@ -477,6 +514,9 @@ final class CatalogDraft {
             created.add(row);
         } else if (before.slot() != row.slot()) {
             dropped.add(before); // A hostname of a split app joins the rest.
+            if (before.status() != Row.Status.DELETED) {
+                put(before.asStray(version));
+            }
         }
         keepStored(row.hostname());
         hold(row);

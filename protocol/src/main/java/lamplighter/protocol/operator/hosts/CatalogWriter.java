@@ -68,6 +68,7 @@ final class CatalogWriter {
     private boolean committing;
     private @Nullable CatalogHead written;
     private volatile long reached;
+    private LocalTick readAt = LocalTick.LONG_AGO;
     private LocalTick writtenAt = LocalTick.LONG_AGO;
 
     private static final class Job<T> {
@@ -235,6 +236,7 @@ final class CatalogWriter {
      */
     private CompletableFuture<CatalogHead> attempt(
             Batch batch, int losses, String reservation, @Nullable Catalog earlier) {
+        readAt = outer.now();
         return read(batch, losses > 0, reservation, earlier)
                 .thenCompose(base -> draft(batch, losses, reservation, base));
     }
@@ -311,7 +313,7 @@ final class CatalogWriter {
     private CompletableFuture<CatalogHead> commit(
             Batch batch, int losses, Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
         var commit = new Commit(session, batch.progress());
-        return commit.write(base, revision, slotsReady).thenCompose(landed -> {
+        return commit.write(base, readAt, revision, slotsReady).thenCompose(landed -> {
             if (landed) {
                 written = revision.head();
                 writtenAt = outer.now();

@@ -2,6 +2,7 @@ package lamplighter.protocol.operator.hosts;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,10 +19,14 @@ import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one revision of the catalog: its pages first, and then the head that makes them count. */
 public final class Commit {
+    /** A commit that took longer looks at the head again, since a write that loses to many leaves its outcome unknown. */
+    private static final Duration SLOW = Duration.ofMillis(500);
+
     private final Session session;
     private final Progress progress;
     private final Map<Integer, byte[]> slotPages = new TreeMap<>();
@@ -39,15 +44,20 @@ public final class Commit {
     /**
      * Whether the revision landed. See {@link #writeHead}.
      *
+     * @param readAt when the read of the base began
      * @param slotsReady the head waits for this too, and the pages do not
      */
-    public CompletableFuture<Boolean> write(Catalog base, Revision revision, CompletableFuture<Void> slotsReady) {
+    public CompletableFuture<Boolean> write(
+            Catalog base, LocalTick readAt, Revision revision, CompletableFuture<Void> slotsReady) {
         return session.catalogs()
                 .pages(base, revision.folded().stream().mapToInt(PageRef::number), null)
                 .thenCompose(loaded -> loaded.tag().equals(base.tag())
                         ? writePages(loaded, revision).thenApply(_ -> true)
                         : completedFuture(false))
                 .thenCombine(slotsReady, (current, _) -> current)
+                .thenCompose(current -> current && session.context().elapsed(readAt, SLOW)
+                        ? session.catalogs().head().thenApply(now -> now.tag().equals(base.tag()))
+                        : completedFuture(current))
                 .thenCompose(current -> current ? writeHead(base.tag(), revision.head()) : completedFuture(false));
     }
 
@@ -77,8 +87,8 @@ public final class Commit {
         if (later == null) {
             return false; // The next read reports the damage.
         }
-        if (lost.mayHaveLanded()
-                && later.version() - head.version() >= later.writes().size()) {
+        // Even a refusal of our only copy proves nothing: a balancer may have sent it twice.
+        if (later.version() - head.version() >= later.writes().size()) {
             throw new OperatorException(
                     OperatorException.Kind.UNAVAILABLE,
                     "the bucket's answer was lost, and too much has changed since to tell whether this change was made;"

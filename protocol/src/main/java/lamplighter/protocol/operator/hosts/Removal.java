@@ -5,13 +5,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes hostnames from the apps that had them at the {@link FirstRead}.
@@ -28,6 +32,9 @@ final class Removal {
 
     /** The row of each hostname as this removal found or left it, when it last acted on it. */
     private final Map<String, Row> taken = new HashMap<>();
+
+    private @Nullable LargeMove unchecked;
+    private boolean isChecked;
 
     /**
      * @param movingWildcards their moves are finished first, so that a stream of removals cannot keep one from ending
@@ -53,10 +60,36 @@ final class Removal {
         return writer.edit(CatalogDraft.withWildcards(hostnames), progress, draft -> {
                     firstRead.fix(draft, hostnames);
                     refuseUnknown(hostnames);
-                    return round(draft, hostnames);
+                    unchecked = isChecked ? null : largeMove(draft, hostnames);
+                    return round(draft, unchecked == null ? hostnames : List.of());
                 })
-                .thenCompose(this::carryOn)
-                .thenApply(_ -> taken.size());
+                .thenCompose(round -> {
+                    LargeMove large = unchecked;
+                    isChecked = true;
+                    return large == null
+                            ? carryOn(round).thenApply(_ -> taken.size())
+                            : Session.once(context, large::check).thenCompose(_ -> run(hostnames));
+                });
+    }
+
+    /** Null unless the hostnames that fall to other apps' wildcards make one. */
+    private static @Nullable LargeMove largeMove(CatalogDraft draft, List<String> hostnames) {
+        var going = new HashSet<>(hostnames);
+        var fenced = new HashSet<Integer>();
+        int falling = 0;
+        for (String hostname : going) {
+            Row row = draft.live(hostname);
+            Row wildcard = draft.wildcardOver(hostname);
+            if (row != null
+                    && wildcard != null
+                    && !going.contains(wildcard.hostname())
+                    && !row.app().equals(wildcard.holder())) {
+                falling++;
+                fenced.addAll(LargeMove.slotsOf(draft.rowsOf(hostname).stream()));
+            }
+        }
+        var move = new LargeMove(falling, new TreeSet<>(), fenced, new TreeSet<>(), List.of());
+        return move.isLarge() ? move : null;
     }
 
     int taken() {
@@ -76,6 +109,11 @@ final class Removal {
                 .filter(hostname -> isDue(draft, hostname))
                 .sorted()
                 .toList();
+        draft.needToRaise(due.stream()
+                .map(draft::wildcardOver)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList());
         var round = new Round(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new ArrayList<>());
         due.forEach(hostname -> step(draft, hostname, round));
         return round;

@@ -58,6 +58,13 @@ final class TombstoneCollector {
     private long highest;
     private int covered;
 
+    /** An app that was split may have state in a slot where it has no hostname. */
+    private record Place(String app, int slot) {
+        Place(Row row) {
+            this(row.app(), row.slot());
+        }
+    }
+
     TombstoneCollector(Session session, CatalogWriter writer, Progress progress) {
         this.session = session;
         this.writer = writer;
@@ -190,11 +197,12 @@ final class TombstoneCollector {
             List<Row> rows = catalog.rowsIn(page)
                     .filter(row -> PageRef.ofName(row.app()) == page && !GenerationFloor.isStoredIn(row))
                     .toList();
-            Set<String> served = rows.stream().filter(Row::isLive).map(Row::app).collect(toSet());
+            Set<Place> served =
+                    rows.stream().filter(Row::isLive).map(Place::new).collect(toSet());
             return rows.stream()
                     .filter(row -> !row.isLive()
                             && !row.isMoving()
-                            && (row.status() == Row.Status.DELETED || served.contains(row.app())));
+                            && (row.status() == Row.Status.DELETED || served.contains(new Place(row))));
         });
     }
 

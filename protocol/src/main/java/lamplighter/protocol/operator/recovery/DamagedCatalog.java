@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
@@ -96,6 +97,7 @@ final class DamagedCatalog {
         var apps = new HashMap<String, Integer>();
         // Pages of commits that never landed may contradict the rest. The newest live row wins.
         for (Row row : newest.values().stream()
+                .filter(row -> !row.isStray())
                 .sorted(Comparator.comparing(Row::isLive)
                         .thenComparingLong(Row::version)
                         .reversed()
@@ -115,6 +117,18 @@ final class DamagedCatalog {
                     row.isLeaving()));
         }
         return rows;
+    }
+
+    /** Adds a row for each other slot that the app of one of those rows was found in. */
+    List<Row> withStrays(List<Row> rows) {
+        var slots = new HashMap<String, Integer>();
+        rows.forEach(row -> slots.put(row.app(), row.slot()));
+        Stream<Row> strays = newest.values().stream()
+                .filter(row ->
+                        row.status() != Row.Status.DELETED && slots.getOrDefault(row.app(), row.slot()) != row.slot())
+                .map(row -> row.asStray(version))
+                .distinct();
+        return Stream.concat(rows.stream(), strays).toList();
     }
 
     Revision.Totals totals(List<Row> rows, int slots) {

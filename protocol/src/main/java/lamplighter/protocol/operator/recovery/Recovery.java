@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.recovery;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *       In case that clock has stepped back, it is also above every number that the bucket or a running box still knows.
  * </ol>
  *
- * <p>The fleet stays halted until the last write, so an interrupted recovery is safe, and is finished by another. One
+ * <p>The fleet stays halted until that write, so an interrupted recovery is safe, and is finished by another. One
  * that finds its halt or its bars undone stops at once, since what it has waited for then proves nothing.
  */
 public final class Recovery {
@@ -91,7 +89,7 @@ public final class Recovery {
                 .thenCompose(_ -> fence.seal())
                 .thenCompose(_ -> session.refreshRoster())
                 .thenCompose(_ -> findChoices())
-                .thenCompose(_ -> new Salvage(session, progress, losses, hasOldFormat)
+                .thenCompose(_ -> new Salvage(session, progress, halt, losses, hasOldFormat)
                         .repair(session.rosters().roster().slots(), highestInRoster()))
                 .thenCompose(this::restart);
     }
@@ -155,12 +153,12 @@ public final class Recovery {
                     Change.restarting(floor, choices.settings(), repair.slots(), choices.drained()));
             var write =
                     new Write(RosterHead.KEY, found.map(GetResult.Found::tag).orElse(null), Json.encode(fresh));
-            // The copy goes first, so that the floor outlives this roster.
-            return session.choicesCopy()
-                    .save(new RosterChoices(floor, choices.settings(), choices.drained()))
-                    .thenCompose(_ -> Futures.write(context, write))
+            // The copy goes last. With the floor of a rival that lost, it would outrank every later change of settings.
+            return Futures.write(context, write)
                     .thenCompose(outcome -> hasLanded(outcome, floor)
-                            ? completedFuture(new Result(floor, fence.boxes(), repair.hostnames(), lost))
+                            ? session.choicesCopy()
+                                    .save(new RosterChoices(floor, choices.settings(), choices.drained()))
+                                    .thenApply(_ -> new Result(floor, fence.boxes(), repair.hostnames(), lost))
                             : restart(repair, lost));
         });
     }

@@ -31,7 +31,9 @@ import lamplighter.protocol.operator.hosts.Commit;
 import lamplighter.protocol.operator.hosts.PageSweeper;
 import lamplighter.protocol.operator.hosts.SparePages;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.ownership.StoreProbe;
 import lamplighter.protocol.time.StoreTime;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a recovery that saves what it can of the slots and the catalog, once every box is fenced. */
 final class Salvage {
@@ -44,6 +46,7 @@ final class Salvage {
     private final Session session;
     private final Context context;
     private final Progress progress;
+    private final Halt halt;
     private final LossReport losses;
     private final boolean hasOldFormat;
 
@@ -51,6 +54,7 @@ final class Salvage {
     private final SortedMap<Integer, Optional<ETag>> broken = new TreeMap<>();
 
     private final SurvivingState state = new SurvivingState();
+    private @Nullable CompletableFuture<Boolean> ifMatchCreates;
     private long floor;
 
     /** An interrupted import, or a collection under format 1, leaves objects for unopened slots. Those stay shut. */
@@ -60,10 +64,11 @@ final class Salvage {
     record Repair(long floor, StoreTime now, int slots, long hostnames) {}
 
     /** @param hasOldFormat whether releases that keep up no spare copies may have changed the catalog */
-    Salvage(Session session, Progress progress, LossReport losses, boolean hasOldFormat) {
+    Salvage(Session session, Progress progress, Halt halt, LossReport losses, boolean hasOldFormat) {
         this.session = session;
         this.context = session.context();
         this.progress = progress;
+        this.halt = halt;
         this.losses = losses;
         this.hasOldFormat = hasOldFormat;
     }
@@ -99,16 +104,29 @@ final class Salvage {
 
     private CompletableFuture<Void> check(int slot) {
         return Futures.object(context, Binding.key(slot)).thenCompose(found -> {
-            Binding binding = found.flatMap(object -> Binding.decode(slot, object.body()))
-                    .filter(read -> !read.isLeftOver(session.rosters().roster()))
-                    .orElse(null);
-            if (binding == null) {
-                broken.put(slot, found.map(GetResult.Found::tag));
-                return Futures.done();
-            }
-            return shutOutOwner(binding, found.orElseThrow().tag())
-                    .thenCompose(shut -> shut ? keep(binding) : check(slot));
+            Binding binding =
+                    found.flatMap(object -> Binding.decode(slot, object.body())).orElse(null);
+            return (binding == null ? completedFuture(true) : isLeftOver(binding)).thenCompose(unusable -> {
+                if (binding == null || unusable) {
+                    broken.put(slot, found.map(GetResult.Found::tag));
+                    return Futures.done();
+                }
+                return shutOutOwner(binding, found.orElseThrow().tag())
+                        .thenCompose(shut -> shut ? keep(binding) : check(slot));
+            });
         });
+    }
+
+    /** Only a late write leaves one over. On a store that allows none, it was restored after an earlier recovery. */
+    private CompletableFuture<Boolean> isLeftOver(Binding binding) {
+        if (!binding.isLeftOver(session.rosters().roster())) {
+            return completedFuture(false);
+        }
+        if (ifMatchCreates == null) {
+            ifMatchCreates = new CompletableFuture<>();
+            StoreProbe.ifMatchCreates(context, ifMatchCreates::complete);
+        }
+        return ifMatchCreates;
     }
 
     /** A commit that is still on its way names the version that the restore brought back, so that version must go. */
@@ -174,7 +192,7 @@ final class Salvage {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
         stayAbove(catalog.version());
         SurvivingState.Matched matched = state.match(catalog.rows(state));
-        List<Row> rows = matched.rows().stream()
+        List<Row> rows = catalog.withStrays(matched.rows()).stream()
                 .map(row -> row.with(row.status(), floor))
                 .toList();
         var lost = new ArrayList<>(catalog.losses());
@@ -197,7 +215,9 @@ final class Salvage {
                 0);
         var revision = new Revision(empty, rows, List.of(), totals, context.uniqueId(), false);
         var commit = new Commit(session, progress);
-        return losses.add(lost)
+        // The slots and this head were read under our halt, or else a rival has finished and they may not match.
+        return halt.confirm()
+                .thenCompose(_ -> losses.add(lost))
                 .thenCompose(_ -> commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision))
                 .thenCompose(_ -> commit.writeHead(catalog.tag(), revision.head()))
                 .thenCompose(landed -> landed

@@ -2,21 +2,18 @@ package lamplighter.protocol.operator.recovery;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import lamplighter.protocol.catalog.Hostname;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.ownership.Binding;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which apps have state in the bindings, and whether the catalog's rows belong to that state. A backup of a running fleet
@@ -33,9 +30,6 @@ final class SurvivingState {
     private final Map<Place, Long> deletions = new HashMap<>();
 
     private record Place(String app, int slot) {}
-
-    /** The removal of a name raises the floor of the wildcard over it, in the same version, and deletes nothing. */
-    private record Raise(@Nullable String wildcard, long version) {}
 
     record Matched(List<Row> rows, List<String> losses) {}
 
@@ -60,10 +54,6 @@ final class SurvivingState {
     /** @param rows with the versions that they were stored with, and each app's in one slot */
     Matched match(List<Row> rows) {
         var byApp = rows.stream().map(this::afterDeletions).collect(groupingBy(Row::app, LinkedHashMap::new, toList()));
-        Set<Raise> raises = rows.stream()
-                .filter(row -> !row.isLive())
-                .map(row -> new Raise(Hostname.wildcardOver(row.hostname()), row.version()))
-                .collect(toSet());
         var doubtful = new ArrayList<String>();
         var stranded = new ArrayList<String>();
         states.forEach((app, slots) -> {
@@ -71,12 +61,11 @@ final class SurvivingState {
                     app, _ -> List.of(new Row(app, app, slots.firstKey(), 0, Row.Status.REMOVED, 0)));
             int slot = own.getFirst().slot();
             Long highestFloor = slots.get(slot);
-            if (highestFloor != null && !belongTo(highestFloor, own, raises)) {
+            if (highestFloor != null && !belongTo(highestFloor, own)) {
                 doubtful.add(app);
                 byApp.put(
                         app,
                         own.stream()
-                                .map(row -> row.isArriving() ? row.withMovingTo(null, row.version()) : row)
                                 .map(row -> row.with(Row.Status.REMOVED, row.version()))
                                 .toList());
             }
@@ -96,7 +85,14 @@ final class SurvivingState {
             losses.add("these apps also have state outside their own slot, which they do not get: "
                     + String.join(", ", stranded));
         }
-        return new Matched(byApp.values().stream().flatMap(List::stream).toList(), losses);
+        // An edge would finish a move into such an app, and so give it a hostname after all.
+        var closed = new HashSet<>(doubtful);
+        return new Matched(
+                byApp.values().stream()
+                        .flatMap(List::stream)
+                        .map(row -> closed.contains(row.movingTo()) ? row.withMovingTo(null, row.version()) : row)
+                        .toList(),
+                losses);
     }
 
     /** A catalog that is older than the bindings still has the rows of apps that were deleted since. */
@@ -110,12 +106,12 @@ final class SurvivingState {
      * A catalog that is newer shows a deletion by a floor that the slot has not reached. A deleted row has the last generation
      * that held the state, and a hostname that is added again starts above that.
      */
-    private static boolean belongTo(long highestFloor, List<Row> rows, Set<Raise> raises) {
+    private static boolean belongTo(long highestFloor, List<Row> rows) {
         Predicate<Row> reached = row -> row.floor() <= highestFloor;
         Predicate<Row> deleted = row -> row.status() == Row.Status.DELETED;
         return rows.stream().filter(deleted).allMatch(reached)
                 && rows.stream()
                         .filter(deleted.negate().and(row -> row.floor() != Row.NEVER_LIVE))
-                        .anyMatch(reached.or(row -> raises.contains(new Raise(row.hostname(), row.version()))));
+                        .anyMatch(reached);
     }
 }

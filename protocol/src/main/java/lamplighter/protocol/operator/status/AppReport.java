@@ -59,8 +59,12 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus sl
         return Session.once(
                 context,
                 session -> read(session, List.of(app)).thenCompose(catalog -> {
-                    List<Row> rows =
-                            catalog.ofApp(app).stream().sorted(Row.BY_KEY).toList();
+                    List<Row> rows = catalog.ofApp(app).stream()
+                            // The first says which slot is the app's.
+                            .sorted(Comparator.comparing((Row row) -> !row.isLive())
+                                    .thenComparing(Row::isStray)
+                                    .thenComparing(Row.BY_KEY))
+                            .toList();
                     if (rows.isEmpty()) {
                         throw new OperatorException(OperatorException.Kind.NOT_FOUND, "there is no app " + app);
                     }

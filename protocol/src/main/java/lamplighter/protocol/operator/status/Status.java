@@ -24,6 +24,7 @@ import lamplighter.protocol.time.StoreTime;
  * Whether every hostname has exactly one live owner. It reads the catalog as a new edge would, and so meets the same damage. A quiet
  * fleet costs one more read per box, and no binding.
  *
+ * @param hostnames those that are live, and those between two apps
  * @param darkHostnames a lower bound if some slots are unread
  * @param movingSlots slots that are not yet with their heirs
  * @param unreadSlots doubtful slots that were left unread, because the answer was already no
@@ -33,6 +34,7 @@ public record Status(
         Roster roster,
         CatalogHead catalog,
         List<BoxReport> boxes,
+        long hostnames,
         long darkHostnames,
         int movingSlots,
         int unreadSlots,
@@ -96,6 +98,7 @@ public record Status(
                         survey.roster(),
                         catalog.head(),
                         survey.boxes(),
+                        names.head().hostnames() + moving.size(),
                         rows.size() + (long) moving.size(),
                         survey.moving(),
                         survey.doubtful(),

@@ -20,8 +20,11 @@ import lamplighter.protocol.catalog.SlotRows;
 import lamplighter.protocol.catalog.SplitApp;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.status.AppReport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages that are too large and apps that are split: none is written, and those that release 0.4.0 wrote can be mended. */
 class HarmedCatalogTest {
@@ -82,7 +85,7 @@ class HarmedCatalogTest {
         assertThat(cluster.state("stray.test")).isEqualTo("kept");
         assertThat(world.await(new CatalogReader(cluster.context).read(IntStream.of(PageRef.ofSlot(1))))
                         .rowsIn(PageRef.ofSlot(1)))
-                .noneMatch(row -> row.app().equals("shop"));
+                .noneMatch(row -> row.hostname().equals("stray.test"));
         assertThat(world.await(new SlotRows(cluster.context).read(Set.of(0))))
                 .anyMatch(row -> row.hostname().equals("stray.test"));
     }
@@ -108,6 +111,29 @@ class HarmedCatalogTest {
         assertThat(cluster.state("shop.test")).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"add", "collect", "recover", "add collect recover collect"})
+    void andSoDoesDeletingItOnceItIsMended(String steps) {
+        splitTheShop();
+        cluster.remove("stray.test");
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "add" -> cluster.add("stray.test", "shop");
+                case "collect" -> world.await(cluster.changes.collect(0, Progress.NONE));
+                default -> cluster.recover();
+            }
+        }
+        assertThat(world.await(AppReport.ofApp(cluster.context, "shop")).stateBytes())
+                .hasValue("kept".length());
+        cluster.remove("shop.test", "stray.test");
+        cluster.add("shop.test", "shop");
+        assertThat(cluster.state("shop.test")).isEqualTo("kept");
+
+        world.await(cluster.changes.deleteApp("shop"));
+
+        assertThat(cluster.serving("other.test").state("shop")).isNull();
+    }
+
     private void splitTheShop() {
         store(List.of("stray.test"), "shop", 1);
         cluster.startBoxes("a");
@@ -130,7 +156,8 @@ class HarmedCatalogTest {
         var revision = new Revision(base.head(), rows, List.of(), totals, cluster.context.uniqueId(), false);
         assertThat(world.await(Session.once(
                                 cluster.context,
-                                session -> new Commit(session, Progress.NONE).write(base, revision, Futures.done())))
+                                session -> new Commit(session, Progress.NONE)
+                                        .write(base, cluster.context.now(), revision, Futures.done())))
                         .booleanValue())
                 .isTrue();
     }

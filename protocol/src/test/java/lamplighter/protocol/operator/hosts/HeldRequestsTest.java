@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.TestCluster;
@@ -88,6 +89,81 @@ class HeldRequestsTest {
         assertThat(world.await(cluster.changes.add(file.subList(0, 500), true, Progress.NONE))
                         .moved())
                 .isEqualTo(500);
+    }
+
+    @Test
+    void soIsARemovalBeneathAWildcardAndTheReturnOfThoseNames() {
+        List<Assignment> file = IntStream.range(0, 600)
+                .mapToObj(n -> new Assignment("a" + n + ".w.test", "app" + n))
+                .toList();
+        String[] names = file.stream().map(Assignment::hostname).toArray(String[]::new);
+        cluster.add(file);
+        cluster.add("*.w.test", "wild");
+        cluster.startBoxes("a");
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(1500)));
+
+        assertThatThrownBy(() -> cluster.remove(names)).hasMessageContaining("at most 500");
+        assertThat(cluster.remove(Arrays.copyOf(names, 500))).isEqualTo(500);
+        assertThat(cluster.remove(names)).isEqualTo(100);
+
+        assertThatThrownBy(() -> cluster.add(file)).hasMessageContaining("at most 499");
+        assertThat(cluster.add(file.subList(0, 499)).added()).isEqualTo(499);
+    }
+
+    @Test
+    void aNameThatIsHeldDoesNotWaitForManyThatNobodyServed() {
+        var file = new ArrayList<>(IntStream.range(0, 600)
+                .mapToObj(n -> new Assignment("a" + n + ".example", "app" + n))
+                .toList());
+        cluster.add(file);
+        cluster.add("*.w.test", "wild");
+        cluster.remove(file.stream().map(Assignment::hostname).toArray(String[]::new));
+        cluster.startBoxes("a");
+        file.add(new Assignment("shop.w.test", "shop"));
+
+        cluster.add(file);
+
+        assertThat(cluster.explain("shop.w.test").rows().getFirst().version())
+                .isLessThan(cluster.explain("a0.example").rows().getFirst().version());
+    }
+
+    @Test
+    void theNamesRemovedBeneathAWildcardAreFencedBeforeItIsTakenAndNotReadAgain() {
+        List<Assignment> file = IntStream.range(0, 400)
+                .mapToObj(n -> new Assignment("a" + n + ".w.test", "app" + n))
+                .toList();
+        cluster.add(file);
+        cluster.add("*.w.test", "wild");
+        cluster.startBoxes("a");
+        cluster.remove(file.stream().map(Assignment::hostname).toArray(String[]::new));
+        long version = cluster.head().version();
+
+        var moved = cluster.changes.add(List.of(new Assignment("*.w.test", "new")), true, Progress.NONE);
+        world.runUntil(() -> cluster.head().version() > version);
+        world.takeCalls();
+        world.await(moved);
+
+        assertThat(world.takeCalls())
+                .filteredOn(
+                        call -> call.machine().equals("operator") && call.key().startsWith(Binding.PREFIX))
+                .extracting(TestWorld.Call::key)
+                .isSubsetOf(Binding.key(400), Binding.key(401));
+        assertThat(cluster.serving("*.w.test").generation())
+                .isGreaterThanOrEqualTo(binding(0).generation());
+    }
+
+    @Test
+    void noMoveIsTooLargeOnceTheLastBoxHasStopped() {
+        cluster.add(TestCluster.numbered("a", 600));
+        cluster.startBoxes("a");
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(1500)));
+        cluster.shutDown("a");
+        List<Assignment> file = IntStream.range(0, 600)
+                .mapToObj(n -> new Assignment("a" + n + ".example", "new" + n))
+                .toList();
+
+        assertThat(world.await(cluster.changes.add(file, true, Progress.NONE)).moved())
+                .isEqualTo(600);
     }
 
     @Test

@@ -51,6 +51,7 @@ class MovesTest {
         long before = cluster.serving(SHOP).generation();
         interruptAMove();
         assertThat(world.await(Listing.assignments(cluster.context))).containsAll(MOVE);
+        assertThat(cluster.status().hostnames()).isEqualTo(cluster.rows().size() + 1);
 
         takeCare(follower);
 

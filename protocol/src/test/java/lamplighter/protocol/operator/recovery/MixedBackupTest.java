@@ -14,6 +14,7 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,25 @@ class MixedBackupTest {
         assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
 
         assertThat(cluster.rows()).extracting(Row::app).doesNotContain(SHOP);
+    }
+
+    @Test
+    void norOneWhoseHostnameWasStillMovingToIt() {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        TestWorld.Machine interrupted = world.machine("interrupted");
+        long version = cluster.head().version();
+        var _ = new HostChanges(interrupted.context())
+                .add(List.of(new Assignment("other0.example", SHOP)), true, Progress.NONE);
+        world.runUntil(() -> cluster.head().version() > version);
+        interrupted.kill();
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+
+        assertThat(world.await(Listing.assignments(cluster.context)))
+                .extracting(Assignment::app)
+                .doesNotContain(SHOP);
     }
 
     @Test
@@ -152,8 +172,8 @@ class MixedBackupTest {
         assertThat(cluster.recover().losses()).isEmpty();
     }
 
-    @Test
-    void aWildcardKeepsItsAppThoughANameBeneathItWasRemovedDuringTheCopy() {
+    /** The name beneath it has a higher generation than the wildcard. Returns what puts the bindings back as they are. */
+    private Runnable aWildcardWithState() {
         cluster.add("*.wild.example", "wild");
         cluster.add("one.wild.example", "other");
         cluster.commit("*.wild.example", "kept");
@@ -161,12 +181,38 @@ class MixedBackupTest {
             cluster.replace("one.wild.example", "other" + i + ".example");
             cluster.replace("one.wild.example", "other");
         }
-        Runnable olderBindings = copy("apps/");
+        return copy("apps/");
+    }
+
+    @Test
+    void aWildcardKeepsItsAppThoughANameBeneathItWasRemovedDuringTheCopy() {
+        Runnable olderBindings = aWildcardWithState();
         cluster.remove("one.wild.example");
         olderBindings.run();
 
         assertThat(cluster.recover().losses()).isEmpty();
         assertThat(cluster.state("*.wild.example")).isEqualTo("kept");
+    }
+
+    @Test
+    void orThoughThatNamesAppWasDeleted() {
+        Runnable olderBindings = aWildcardWithState();
+        world.await(cluster.changes.deleteApp("other"));
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(cluster.state("*.wild.example")).isEqualTo("kept");
+    }
+
+    @Test
+    void suchARemovalDoesNotGiveADeletedAppsStateToTheWildcardsNextCustomer() {
+        Runnable olderBindings = aWildcardWithState();
+        world.await(cluster.changes.deleteApp("wild"));
+        cluster.add("*.wild.example", "wild");
+        cluster.remove("one.wild.example");
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).anyMatch(loss -> loss.contains("left with no hostname: wild."));
     }
 
     @Test

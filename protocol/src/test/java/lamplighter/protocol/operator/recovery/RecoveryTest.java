@@ -25,6 +25,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.fleet.Init;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.RosterHead;
@@ -189,6 +190,21 @@ class RecoveryTest {
         assertThatThrownBy(() -> cluster.add("a7.example", null)).hasMessageContaining("keeps its state");
         cluster.add("a7.example", "a7.example");
         assertThat(cluster.state("a7.example")).isEqualTo("letters");
+    }
+
+    @Test
+    void stateThatIsRestoredAfterAFirstRecoveryIsKeptByTheSecond() {
+        var slots = new TreeMap<String, byte[]>();
+        world.keys("apps/").forEach(key -> slots.put(key, world.body(key)));
+        world.keys("").forEach(world::erase);
+        world.await(Recovery.run(cluster.context, true, Progress.NONE));
+        slots.forEach(world::store);
+
+        assertThat(cluster.recover().losses()).noneMatch(loss -> loss.contains("slots were missing"));
+
+        world.await(new HostChanges(cluster.context)
+                .add(List.of(new Assignment(HOSTNAME, HOSTNAME)), false, Progress.NONE));
+        assertThat(cluster.state(HOSTNAME)).isEqualTo("orders");
     }
 
     @Test

@@ -1,0 +1,26 @@
+package lamplighter.protocol.ownership;
+
+import java.util.function.Consumer;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.bucket.Write;
+import lamplighter.protocol.calls.ConditionalWrite;
+import lamplighter.protocol.roster.RosterHead;
+
+/** Finds out whether the store's {@code If-Match} creates a missing key, by trying. */
+public final class StoreProbe {
+    /** It exists only on such a store. */
+    private static final String KEY = RosterHead.SNAPSHOTS + "if-match-creates";
+
+    private static final ETag NO_VERSION = new ETag("0".repeat(32));
+
+    private StoreProbe() {}
+
+    public static void ifMatchCreates(Context context, Consumer<Boolean> answer) {
+        ConditionalWrite.start(
+                context,
+                new Write(KEY, NO_VERSION, Json.encode(context.uniqueId())),
+                outcome -> answer.accept(!(outcome instanceof ConditionalWrite.Lost lost && lost.current() == null)));
+    }
+}
