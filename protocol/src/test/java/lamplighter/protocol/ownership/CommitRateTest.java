@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.bucket.Failure;
@@ -63,17 +64,19 @@ class CommitRateTest {
         cluster.add("shop.example", "shop");
         cluster.startBoxes("a");
         Tenure tenure = cluster.serving("shop.example");
-        var stored = new HashSet<String>();
+        var stored = new TreeSet<Integer>();
         for (int step = 1; step <= 100 * SECONDS; step++) {
             cluster.world.failWith(step / 5 % 3 == 0 ? new Failure(Failure.Kind.THROTTLED, "SlowDown") : null);
             tenure.commit("shop", Integer.toString(step).getBytes(UTF_8), outcomes::add);
             cluster.world.runFor(Duration.ofMillis(10));
             if (step > 50 * SECONDS) {
-                stored.add(new String(tenure.state("shop"), UTF_8));
+                stored.add(Integer.parseInt(new String(tenure.state("shop"), UTF_8)));
             }
         }
 
-        assertThat(stored).hasSizeBetween(SECONDS / 4, SECONDS / 2 + 1);
+        // A state is the number of the step that made it, and a second has 100.
+        assertThat(stored).hasSizeGreaterThanOrEqualTo(SECONDS / 4);
+        assertThat(stored.tailSet(stored.first(), false)).allMatch(step -> step - stored.lower(step) >= 100);
     }
 
     @Test
