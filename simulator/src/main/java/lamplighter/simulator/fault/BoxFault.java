@@ -40,6 +40,8 @@ public enum BoxFault implements Fault {
     /** One kind of request from one box takes a long way round. */
     LATE_REQUESTS,
     LATE_REPLIES,
+    /** Some boxes beat and read, and none of their claims, commits or releases arrives. */
+    BINDINGS_UNWRITABLE,
     CUT_EDGES,
     CUT_EVERYTHING,
     SLOW_LINKS,
@@ -123,6 +125,11 @@ public enum BoxFault implements Fault {
                                 schedule.named(random.oneOf(REQUESTS)),
                                 schedule.faultLength(1, 15),
                                 schedule.faultLength(1, 60));
+            case BINDINGS_UNWRITABLE -> {
+                Duration faultLength = schedule.faultLength(5, 200);
+                (random.nextBoolean() ? schedule.pool() : oneOrAll(schedule))
+                        .forEach(box -> box.uplink().delayRequests("put apps/", Duration.ofDays(1), faultLength));
+            }
             case CUT_EDGES -> schedule.box().isolate(schedule.faultLength(0.5, 120));
             case CUT_EVERYTHING -> {
                 BoxMachine box = schedule.box();

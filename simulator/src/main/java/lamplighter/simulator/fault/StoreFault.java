@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.RosterHead;
 import lamplighter.simulator.store.RequestFault;
 import lamplighter.simulator.store.VirtualStore;
 
@@ -14,6 +17,12 @@ public enum StoreFault implements Fault {
     WRITES_REFUSED,
     /** The reverse. */
     READS_REFUSED,
+    /** Every request is told that there is no such bucket, which then has all its objects again. */
+    NO_SUCH_BUCKET,
+    /** One object is listed, and each read of it gives 404. */
+    LISTED_KEY_MISSING,
+    /** Keys that are deleted meanwhile go on being listed, with an old stamp. */
+    DELETED_KEYS_LISTED,
     /** Short outages with short spells of work between them. */
     FLAPPING,
     /** Requests wait a few seconds, and then all reach the throttle together. */
@@ -39,6 +48,15 @@ public enum StoreFault implements Fault {
                         schedule.named(random.oneOf(List.of(Failure.Kind.THROTTLED, Failure.Kind.UNAVAILABLE))),
                         schedule.named(random.oneOf(List.of(0.9, 1.0, 1.0))),
                         schedule.faultLength(2, 120));
+            case NO_SUCH_BUCKET -> store.denyTheBucket(schedule.faultLength(0.2, 30));
+            case LISTED_KEY_MISSING -> {
+                List<String> keys =
+                        store.table().keysUnder(random.oneOf(List.of("", RosterHead.KEY, Beat.PREFIX, Binding.PREFIX)));
+                if (!keys.isEmpty()) {
+                    store.hide(schedule.named(random.oneOf(keys)), schedule.faultLength(0.5, 60));
+                }
+            }
+            case DELETED_KEYS_LISTED -> store.table().keepListingDeleted(schedule.faultLength(30, 200));
             case FLAPPING -> flap(schedule, random.between(2, 10));
             case STORE_STALL -> store.pause(schedule.faultLength(0.5, 8));
             case BROWN_OUT -> {

@@ -51,6 +51,7 @@ public final class ObjectTable {
 
     private static final int PAGE_SIZE = 1000;
     private static final int TRACED_BYTES = 400;
+    private static final Duration GHOSTS_AGE = Duration.ofHours(1);
     private static final long START_MILLIS =
             Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
 
@@ -59,11 +60,14 @@ public final class ObjectTable {
     private final Set<StoreQuirk> quirks;
     private final Map<String, StoredObject> objects = new HashMap<>();
     private final NavigableSet<String> keys = new TreeSet<>();
+    private final Map<String, StoredObject> ghosts = new HashMap<>();
+    private final Map<String, Long> hiddenUntil = new HashMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private Log log = (_, _, _, _, _) -> {};
     private long clockOffsetMillis;
     private long clockSteppedAt = Long.MIN_VALUE;
     private long highestOffsetMillis;
+    private long listsDeletedUntil;
 
     ObjectTable(World world, Set<StoreQuirk> quirks) {
         this.world = world;
@@ -136,9 +140,18 @@ public final class ObjectTable {
         damage(key, StoredObject.of(body, stamp(), shows(StoreQuirk.OPAQUE_TAGS)));
     }
 
+    /** For a time, a key that a node deletes stays in listings until it is written again, as on SeaweedFS. */
+    public void keepListingDeleted(Duration length) {
+        listsDeletedUntil = Math.max(listsDeletedUntil, world.now() + length.toNanos());
+    }
+
+    void hide(String key, Duration length) {
+        hiddenUntil.merge(key, world.now() + length.toNanos(), Math::max);
+    }
+
     GetResult get(String key, @Nullable ETag known) {
         StoredObject found = objects.get(key);
-        if (found == null) {
+        if (found == null || world.now() < hiddenUntil.getOrDefault(key, 0L)) {
             return new GetResult.Missing(date());
         }
         return found.tag().equals(known)
@@ -170,6 +183,10 @@ public final class ObjectTable {
         if (before != null) {
             world.trace("bucket", () -> "applies " + writer + "'s delete of " + key);
             set(key, null);
+            if (world.now() < listsDeletedUntil) {
+                var longAgo = new StoreTime(before.modified().epochMillis() - GHOSTS_AGE.toMillis());
+                ghosts.put(key, new StoredObject(before.body(), before.tag(), longAgo));
+            }
             log.decided(writer, key, null, before, null);
             watchers.forEach(watcher -> watcher.written(writer, key, before, null));
         }
@@ -181,8 +198,8 @@ public final class ObjectTable {
         int room = cutShort ? random.nextInt(random.nextBoolean() ? 8 : PAGE_SIZE) : PAGE_SIZE;
         var entries = new ArrayList<ListResult.Entry>();
         String next = null;
-        for (String key : keys.tailSet(continuation == null ? prefix : continuation)) {
-            StoredObject object = objects.get(key);
+        for (String key : listedKeys().tailSet(continuation == null ? prefix : continuation)) {
+            StoredObject object = objects.getOrDefault(key, ghosts.get(key));
             if (object == null || !key.startsWith(prefix)) {
                 break;
             }
@@ -198,12 +215,25 @@ public final class ObjectTable {
         return new ListResult.Page(entries, next, date());
     }
 
+    private NavigableSet<String> listedKeys() {
+        if (world.now() >= listsDeletedUntil) {
+            ghosts.clear();
+        }
+        if (ghosts.isEmpty()) {
+            return keys;
+        }
+        var all = new TreeSet<>(keys);
+        all.addAll(ghosts.keySet());
+        return all;
+    }
+
     private void damage(String key, @Nullable StoredObject after) {
         set(key, after);
         watchers.forEach(watcher -> watcher.damaged(key, after));
     }
 
     private void set(String key, @Nullable StoredObject object) {
+        ghosts.remove(key);
         if (object == null) {
             objects.remove(key);
             keys.remove(key);

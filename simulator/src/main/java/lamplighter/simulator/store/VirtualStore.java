@@ -121,7 +121,23 @@ public final class VirtualStore {
     /** For a time it fails that share of the writes, or of the reads, and answers the other kind as usual. */
     public void refuse(Access access, Failure.Kind kind, double share, Duration length) {
         String reason = kind == Failure.Kind.THROTTLED ? "503 SlowDown" : "503 ServiceUnavailable";
-        var spell = new Refusals(access == Access.WRITE, new Failure(kind, reason), share);
+        refuse(new Refusals(access == Access.WRITE, new Failure(kind, reason), share), length);
+    }
+
+    /** For a time it answers every request with {@code NoSuchBucket}, as the S3 client reports that. */
+    public void denyTheBucket(Duration length) {
+        var failure = new Failure(Failure.Kind.REJECTED, "404 NoSuchBucket", true);
+        refuse(new Refusals(true, failure, 1), length);
+        refuse(new Refusals(false, failure, 1), length);
+    }
+
+    /** For a time the key is listed and can be written, and every read of it gives 404. */
+    public void hide(String key, Duration length) {
+        table.hide(key, length);
+        uselessFor(length);
+    }
+
+    private void refuse(Refusals spell, Duration length) {
         refusals.add(spell);
         uselessFor(length);
         world.timeline().after(length, () -> refusals.remove(spell));
