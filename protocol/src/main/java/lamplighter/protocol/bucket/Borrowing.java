@@ -31,6 +31,7 @@ public final class Borrowing {
     private LocalTick spentAt = LocalTick.LONG_AGO;
     private double rateWhenCut = 1;
     private LocalTick cutAt = LocalTick.LONG_AGO;
+    private LocalTick cutBeforeAt = LocalTick.LONG_AGO;
 
     /** @param fairShare this node's part of the spare budget, in requests a second */
     public void spent(double fairShare, LocalTick now) {
@@ -46,6 +47,11 @@ public final class Borrowing {
         return rateWhenCut * StrictMath.pow(2, quiet * quiet);
     }
 
+    /** Whether throttles have cut the rate twice in the last ten seconds, which a stray one does not. */
+    public boolean isBeingCut(LocalTick now) {
+        return now.isBefore(cutBeforeAt.plus(LATELY.multipliedBy(2)));
+    }
+
     /** Takes a throttled call, and says whether this node had anything to give back. */
     boolean yieldTo(LocalTick sent, LocalTick now) {
         if (!now.isBefore(spentAt.plus(LATELY))) {
@@ -55,6 +61,7 @@ public final class Borrowing {
         double half = Math.min(rate(now), Math.max(share, spentRate(now))) / 2;
         if (!sent.isBefore(cutAt)) { // Calls that were sent together say no more than one of them.
             rateWhenCut = Math.max(reserve, half);
+            cutBeforeAt = cutAt;
             cutAt = now;
         }
         return half > 0.75 * reserve;

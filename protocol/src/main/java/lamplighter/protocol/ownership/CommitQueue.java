@@ -98,7 +98,9 @@ final class CommitQueue {
     /** Takes the commits that may be written now. */
     Map<String, byte[]> take() {
         LocalTick now = context.now();
-        LocalTick next = now.plus(context.bucketHealth().throttling(now) ? THROTTLED_GAP : GAP);
+        boolean throttled = context.bucketHealth().throttling(now)
+                || context.bucketHealth().borrowing().isBeingCut(now);
+        LocalTick next = now.plus(throttled ? THROTTLED_GAP : GAP);
         var states = new LinkedHashMap<String, byte[]>();
         waiting.forEach((app, entry) -> {
             if (!now.isBefore(allowedAt(app))) {
