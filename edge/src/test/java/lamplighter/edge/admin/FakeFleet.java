@@ -71,6 +71,7 @@ final class FakeFleet implements Fleet {
                 List.copyOf(departures),
                 null,
                 null,
+                null,
                 null);
     }
 

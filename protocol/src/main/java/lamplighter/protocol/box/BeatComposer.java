@@ -69,6 +69,7 @@ final class BeatComposer {
                 load,
                 witnesses,
                 follower.revisionClock().offsets(now),
+                follower.mark().reckon(now),
                 null);
     }
 }

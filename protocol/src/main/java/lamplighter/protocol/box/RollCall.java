@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.ReachReports;
@@ -153,6 +154,10 @@ final class RollCall {
     }
 
     private void read() {
+        if (readGap.equals(LONGEST_READ_GAP) && reports.edges().isEmpty()) {
+            lookForReports();
+            return;
+        }
         reading = true;
         nextRead = context.now().plus(readGap);
         readGap = Spans.min(
@@ -161,6 +166,20 @@ final class RollCall {
             reading = false;
             reports = calling ? ReachReports.in(found, host.roster()) : ReachReports.NONE;
             judge();
+        });
+    }
+
+    /**
+     * With no edge running, every box does this for good, beside the claims. So it is one request, and a fleet that
+     * started together does not make it in waves.
+     */
+    private void lookForReports() {
+        nextRead = context.now().plus(context.jitter(LONGEST_READ_GAP));
+        context.bucket().get(EdgeDirectory.KEY, null, result -> {
+            if (result instanceof GetResult.Found found && calling) {
+                reports = ReachReports.in(found, host.roster());
+                judge();
+            }
         });
     }
 

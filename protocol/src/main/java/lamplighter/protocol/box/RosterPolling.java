@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Scope;
+import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.detection.Takeover;
 import lamplighter.protocol.roster.RosterFollower;
@@ -65,14 +66,20 @@ final class RosterPolling {
         // A few refusals in a row are only bad luck, and must not send one box to sleep through its deadline.
         double served = Math.max(
                 context.bucketHealth().choked() ? 0.1 : 0.7,
-                1 - context.bucketHealth().failingShare());
+                1 - context.bucketHealth().failingShare(context.now()));
         Duration close = Spans.min(timings.rosterPoll(), Spans.times(timings.closePoll(), 1 / (served * served)));
         LocalTick at = last.plus(Spans.times(period(timings, close), 1 - phase / 10));
         if (follower.damage() == null && !isHeldBack()) {
             LocalTick takeoverAt = takeover.at();
             at = at.orEarlier(last.isBefore(takeoverAt) ? takeoverAt : last.plus(close));
             LocalTick seal = takeover.sealDue();
+            context.bucketHealth().setSealDue(seal != null && !last.isBefore(seal));
             if (seal != null) {
+                // A mark that takes many dead of an outage in turn gives each batch notice, for which there is no time.
+                LocalTick returned = context.bucketHealth().returnedAt();
+                if (!context.elapsed(returned, Deadlines.KNOWN_AFTER_OUTAGE)) {
+                    seal = seal.orEarlier(returned.plus(timings.grace().multipliedBy(2)));
+                }
                 at = at.orEarlier(last.isBefore(seal) ? seal.plus(Spans.times(close, phase)) : last.plus(close));
             }
         }

@@ -42,6 +42,7 @@ public final class BucketHealth {
     private @Nullable LocalTick firstLateAnswer;
 
     private boolean lagging;
+    private boolean sealDue;
     private double throttledShare;
     private double lastingThrottledShare;
     private LocalTick throttledAt = LocalTick.LONG_AGO;
@@ -52,11 +53,10 @@ public final class BucketHealth {
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
     private LocalTick returnedAt = LocalTick.LONG_AGO;
     private LocalTick readsReturnedAt = LocalTick.LONG_AGO;
-    private LocalTick answeredAt = LocalTick.LONG_AGO;
     private int readsFailed;
     private int readsThrottled;
     private LocalTick readsThrottledSince = LocalTick.LONG_AGO;
-    private double failingShare;
+    private final Attempts attempts = new Attempts();
     private final Map<Access, LocalTick> waitingSince = new EnumMap<>(Access.class);
     private final Map<Access, LocalTick> askedAt = new EnumMap<>(Access.class);
     private final RefusedWrites refusedWrites = new RefusedWrites();
@@ -64,16 +64,14 @@ public final class BucketHealth {
     private @Nullable Failure lastFailure;
     private Duration longestStuck = Duration.ZERO;
 
-    /** @param again whether an earlier copy of the call failed or stalled */
-    public void asked(Access access, boolean again, LocalTick now) {
+    /** Not for a call that waits for the budget between its copies. Those gaps are this node's own, and show no outage. */
+    public void asked(Access access, LocalTick now) {
         waitingSince.putIfAbsent(access, now);
         askedAt.put(access, now);
-        askedInTurn(again);
     }
 
-    /** A call that waits for the budget between its copies. The gaps are this node's own, so they show no outage. */
-    public void askedInTurn(boolean again) {
-        failingShare += WEIGHT_OF_NEWEST * ((again ? 1 : 0) - failingShare);
+    public Attempts attempts() {
+        return attempts;
     }
 
     public void answered(Access access, LocalTick sent, LocalTick now) {
@@ -83,8 +81,8 @@ public final class BucketHealth {
             readsFailed = 0;
             refusedWrites.read(true, now);
         }
-        answeredAt = now;
         lastingThrottledShare -= LASTING_WEIGHT * lastingThrottledShare;
+        attempts.ended(false);
         lastLatency = now.since(sent);
         latencyNanos +=
                 WEIGHT_OF_NEWEST * (Spans.min(lastLatency, LONGEST_SAMPLE).toNanos() - latencyNanos);
@@ -102,6 +100,7 @@ public final class BucketHealth {
 
     public void failed(Access access, Failure failure, LocalTick sent, LocalTick now) {
         lastFailure = failure;
+        attempts.ended(true);
         if (access == Access.READ) {
             refusedWrites.read(false, now);
             if (failure.kind() != Failure.Kind.THROTTLED && ++readsFailed >= READS_OF_AN_OUTAGE) {
@@ -182,8 +181,9 @@ public final class BucketHealth {
     }
 
     /** About what share of the latest attempts had to be repeated, for whatever reason. */
-    public double failingShare() {
-        return failingShare;
+    public double failingShare(LocalTick now) {
+        // On a slow bucket the retries of a burst are sent together, and would look like a run of failures.
+        return isSlow() && !throttledLately(now) ? attempts.failedShare() : attempts.repeatedShare();
     }
 
     /** About what share of the latest calls was refused, once commits had given back what they could. */
@@ -212,6 +212,15 @@ public final class BucketHealth {
     /** The fleet is about to fill a slow bucket with moves, so beats slow down without waiting to be refused. */
     public void expectThrottling(LocalTick now) {
         throttlingUntil = throttlingUntil.orLater(now.plus(SHORTEST_MEMORY));
+    }
+
+    /** While a seal is due, every box polls the roster closely, and that leaves less for claims. */
+    public void setSealDue(boolean due) {
+        sealDue = due;
+    }
+
+    public boolean isSealDue() {
+        return sealDue;
     }
 
     public Duration latency() {
@@ -255,11 +264,6 @@ public final class BucketHealth {
     /** Whether it has been refusing most calls. What room there is then belongs to the beats. */
     public boolean choked() {
         return lastingThrottledShare > CHOKED;
-    }
-
-    /** When a call last got a verdict, which a throttle is not. */
-    public LocalTick answeredAt() {
-        return answeredAt;
     }
 
     /** When the bucket was last heard from while it counted as {@linkplain #isAway away}. */

@@ -34,6 +34,9 @@ public final class Budget {
     /** Of the spare rate. A prompt bucket may be refusing only the fleet's own burst. */
     private static final double LEAST_WHILE_PROMPT = 1 / 3.0;
 
+    /** The rest of its requests fail, and are made again. */
+    private static final double ANSWERED_IN_A_BROWN_OUT = 0.9;
+
     /** Of the spare rate, for one node that borrows. */
     private static final double MOST_BORROWED = 0.9;
 
@@ -48,6 +51,8 @@ public final class Budget {
     private double claimShare;
     private double releaseShare;
     private double fleetBacklog;
+    private double backlogToShare;
+    private LocalTick wokenAt = LocalTick.LONG_AGO;
     private LocalTick inStepAt = LocalTick.LONG_AGO;
     private LocalTick backlogAt = LocalTick.LONG_AGO;
 
@@ -73,7 +78,12 @@ public final class Budget {
 
     /** @param since of the jobs that wait, the one with the earliest goes first */
     public Job enqueue(Priority priority, LocalTick since, Consumer<Job> work) {
-        return lane(priority).enqueue(since, work);
+        return enqueue(priority, since, 1, work);
+    }
+
+    /** The same for a job that expects to make this many requests. */
+    public Job enqueue(Priority priority, LocalTick since, int requests, Consumer<Job> work) {
+        return lane(priority).enqueue(since, requests, work);
     }
 
     /** Begins a job of this many requests at once, because a handover has closed its slot and requests are held. */
@@ -89,13 +99,13 @@ public final class Budget {
     public void fleetGiven(int requests, int most) {
         // After an outage the clock says that the fleet is done, and this box's own queue says that it is not.
         double byOwnQueue = lane(Priority.CLAIM).queued() / Math.max(claimShare, fairShare());
-        fleetBacklog = Math.min(most, Math.max(fleetBacklog(), byOwnQueue) + requests);
-        backlogAt = context.now();
+        fleetBacklog = Math.min(most, fleetBacklog() + requests);
+        backlogToShare = Math.min(most, Math.max(fleetBacklog, byOwnQueue + requests));
     }
 
     /** Of all that the fleet has still to do, this many requests are this box's. */
     public void ownPart(int claims, int releases) {
-        double all = Math.max(1, Math.max(fleetBacklog(), claims + releases));
+        double all = Math.max(1, Math.max(backlogToShare, claims + releases));
         claimShare = claims / all;
         releaseShare = releases / all;
         lane(Priority.CLAIM).stagger();
@@ -108,6 +118,7 @@ public final class Budget {
     }
 
     public void wake() {
+        wokenAt = context.now();
         lanes.values().forEach(Lane::wake);
     }
 
@@ -124,11 +135,18 @@ public final class Budget {
         };
     }
 
-    /** A box that is last to finish doubles its pace, and again in each second in which nothing holds it back. */
+    /**
+     * A box that falls behind goes faster, so as to finish with the rest, unless its calls are still failing. One that is last to finish doubles its pace, and
+     * again in each second in which nothing holds it back.
+     */
     private double catchingUp() {
         if (!isLastToFinish()) {
             inStepAt = context.now();
-            return 1;
+            double share = Math.max(claimShare, fairShare());
+            double inStep = share * fleetBacklog();
+            return inStep == 0 || health.lastFailure() != null
+                    ? 1
+                    : Math.clamp(lane(Priority.CLAIM).requestsLeft() / inStep, 1, Math.min(CATCHING_UP, 1 / share));
         }
         boolean doubling = health.isSlow() && !context.elapsed(inStepAt, Deadlines.REBOUND);
         double seconds = doubling ? context.now().since(inStepAt).toNanos() / 1e9 : 0;
@@ -153,8 +171,11 @@ public final class Budget {
 
     private double brownOutRate(Timings fleet) {
         // The deaths of an outage must be known soon after it, so the fleet is then polling closely, and listing too.
-        boolean polling = !context.elapsed(health.returnedAt(), Deadlines.KNOWN_AFTER_OUTAGE);
-        return fleet.brownOutRate(polling ? fleet.closePoll().dividedBy(2) : fleet.rosterPoll());
+        // A few failures in a row look like an outage too, but the lease outlasts them.
+        if (!context.elapsed(health.returnedAt().orEarlier(wokenAt), Deadlines.KNOWN_AFTER_OUTAGE)) {
+            return fleet.brownOutRate(fleet.closePoll().dividedBy(2));
+        }
+        return fleet.brownOutRate(health.isSealDue() ? fleet.closePoll() : fleet.rosterPoll());
     }
 
     private double fairShare() {
@@ -172,8 +193,12 @@ public final class Budget {
         health.borrowing().spent(share * spareRate(), context.now());
     }
 
+    /** On a slow bucket it falls at a rate that is the same for all, whatever this box's own luck. */
     private double fleetBacklog() {
-        return Math.max(
-                0, fleetBacklog - spareRate() * context.now().since(backlogAt).toNanos() / 1e9);
+        LocalTick now = context.now();
+        double rate = health.isSlow() ? ANSWERED_IN_A_BROWN_OUT * timings.get().brownOutRate() : spareRate();
+        fleetBacklog = Math.max(0, fleetBacklog - rate * Spans.seconds(now.since(backlogAt)));
+        backlogAt = now;
+        return fleetBacklog;
     }
 }

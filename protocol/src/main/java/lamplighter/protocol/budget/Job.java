@@ -17,6 +17,7 @@ public final class Job {
 
     final LocalTick since;
     final long number;
+    final int requests;
     private final Lane lane;
     private final Consumer<Job> work;
     private int paid = 1;
@@ -24,10 +25,11 @@ public final class Job {
     private int bytes;
     private Scheduler.Timer uploaded = Scheduler.Timer.NONE;
 
-    Job(Lane lane, LocalTick since, long number, Consumer<Job> work) {
+    Job(Lane lane, LocalTick since, long number, int requests, Consumer<Job> work) {
         this.lane = lane;
         this.since = since;
         this.number = number;
+        this.requests = requests;
         this.work = work;
     }
 

@@ -41,6 +41,7 @@ final class Lane implements RequestPermits {
     private final SequencedSet<Job> waiting =
             new TreeSet<>(Comparator.<Job, LocalTick>comparing(job -> job.since).thenComparingLong(job -> job.number));
     private long jobs;
+    private int requestsQueued;
     private int underWay;
     private long bytesUnderWay;
     private double tokens;
@@ -65,6 +66,11 @@ final class Lane implements RequestPermits {
         return hurried.size() + waiting.size();
     }
 
+    /** Those of the jobs that wait, and those that wait themselves. */
+    int requestsLeft() {
+        return requestsQueued + begun.size();
+    }
+
     @Override
     public void await(Runnable send) {
         if (begun.isEmpty() && takeToken()) {
@@ -75,8 +81,9 @@ final class Lane implements RequestPermits {
         }
     }
 
-    Job enqueue(LocalTick since, Consumer<Job> work) {
-        var job = new Job(this, since, ++jobs, work);
+    Job enqueue(LocalTick since, int requests, Consumer<Job> work) {
+        var job = new Job(this, since, ++jobs, requests, work);
+        requestsQueued += requests;
         waiting.add(job);
         wake();
         return job;
@@ -87,7 +94,7 @@ final class Lane implements RequestPermits {
         fill();
         tokens = Math.max(-BURST_REQUESTS, tokens - requests);
         underWay++;
-        new Job(this, context.now(), ++jobs, work).begin(Math.max(0, requests - 1));
+        new Job(this, context.now(), ++jobs, requests, work).begin(Math.max(0, requests - 1));
     }
 
     void addBytes(int bytes) {
@@ -104,8 +111,9 @@ final class Lane implements RequestPermits {
     }
 
     void end(Job job, boolean wasUnderWay) {
-        waiting.remove(job);
-        hurried.remove(job);
+        if (waiting.remove(job) || hurried.remove(job)) {
+            requestsQueued -= job.requests;
+        }
         if (wasUnderWay) {
             underWay--;
             wake();
@@ -144,7 +152,9 @@ final class Lane implements RequestPermits {
                 begun.remove().run();
             } else {
                 underWay++;
-                (hurried.isEmpty() ? waiting : hurried).removeFirst().begin(0);
+                Job job = (hurried.isEmpty() ? waiting : hurried).removeFirst();
+                requestsQueued -= job.requests;
+                job.begin(0);
             }
         }
     }

@@ -28,6 +28,7 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
     private int inARow;
     private LocalTick failingSince = LocalTick.LONG_AGO;
     private boolean awaitingTurn;
+    private boolean awaitingReply;
     private boolean stopped;
 
     private HedgedRetry(
@@ -85,10 +86,13 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
         int attempt = ++sent;
         LocalTick began = context.now();
         next = context.after(backoff.next(null, attempt), this::start);
-        if (isPaced()) {
-            context.bucketHealth().askedInTurn(attempt > 1);
-        } else {
-            context.bucketHealth().asked(access, attempt > 1, began);
+        if (awaitingReply) {
+            context.bucketHealth().attempts().ended(true);
+        }
+        context.bucketHealth().attempts().sent(attempt > 1);
+        awaitingReply = true;
+        if (!isPaced()) {
+            context.bucketHealth().asked(access, began);
         }
         call.accept(result -> {
             if (result instanceof Failure failure) {
@@ -131,6 +135,7 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
         } else if (inARow >= STUCK) {
             context.bucketHealth().stuck(context.now().since(failingSince));
         }
+        awaitingReply &= attempt != sent;
         if (attempt == sent && !awaitingTurn) {
             next.cancel();
             next = context.after(backoff.next(failure, ++failures), this::start);

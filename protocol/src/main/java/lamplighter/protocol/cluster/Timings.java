@@ -166,7 +166,13 @@ public record Timings(Settings settings, int boxes) {
         return brownOutRate(rosterPoll());
     }
 
-    /** The same while boxes poll this often. */
+    /** What is left of it for a warden's reads and seals, while this many boxes beat at the usual rate and poll closely. */
+    public double sealRate(int living) {
+        double theirs = living * (1 / Spans.seconds(beatPeriod(lease(), false)) + 1 / Spans.seconds(closePoll()));
+        return Math.max(0.1 * settings.budget(), USABLE_IN_A_BROWN_OUT * settings.budget() - theirs);
+    }
+
+    /** The spare rate of a brown-out while boxes poll this often. */
     public double brownOutRate(Duration poll) {
         double quiet =
                 boxes * (1e9 / beatPeriod(lease(Duration.ZERO, true), true).toNanos() + 1e9 / poll.toNanos());

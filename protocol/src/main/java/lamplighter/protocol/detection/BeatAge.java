@@ -75,6 +75,10 @@ record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since,
                 : new BeatAge(tag, stamped, storeNow, since, passed, found.orWorse(order));
     }
 
+    BeatAge doubted() {
+        return new BeatAge(tag, stamped, storeNow, since, passed, order.orWorse(Order.DOUBTFUL));
+    }
+
     BeatAge wentBack(LocalTick now) {
         return new BeatAge(tag, stamped, storeNow, now, passed, Order.WENT_BACK);
     }

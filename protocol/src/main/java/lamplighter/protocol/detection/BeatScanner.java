@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -25,6 +26,12 @@ public final class BeatScanner {
     /** For the first warden. The others get less by their rank, so that all of them together make a few times as many. */
     private static final int MOST_CALLS = 256;
 
+    /** On a slow bucket calls are paced too, and it takes this many to fill what a brown-out leaves. */
+    private static final int MOST_SLOW_CALLS = 512;
+
+    /** Of that rate, for a warden that did not write the mark. It mostly repeats the work of the one that did. */
+    private static final double BACKUPS_SHARE = 0.2;
+
     /** Where {@code If-Match} creates a missing key, a later copy could bring back a beat that has been collected. */
     private static final Duration RESEND_FOR = Duration.ofSeconds(2);
 
@@ -32,17 +39,27 @@ public final class BeatScanner {
     private final RosterFollower follower;
     private final BeatTable table;
     private final IntSupplier rank;
+    private final BooleanSupplier wroteTheMark;
     private final Runnable learnt;
+    private final CallPacer pacer;
     private final Set<String> busy = new HashSet<>();
     private StoreTime storeNow = new StoreTime(0);
 
     /** @param learnt runs after each page, read and write */
-    public BeatScanner(Context context, RosterFollower follower, BeatTable table, IntSupplier rank, Runnable learnt) {
+    public BeatScanner(
+            Context context,
+            RosterFollower follower,
+            BeatTable table,
+            IntSupplier rank,
+            BooleanSupplier wroteTheMark,
+            Runnable learnt) {
         this.context = context;
         this.follower = follower;
         this.table = table;
         this.rank = rank;
+        this.wroteTheMark = wroteTheMark;
         this.learnt = learnt;
+        pacer = new CallPacer(context, learnt);
     }
 
     /** The store's clock in its latest reply. */
@@ -147,7 +164,17 @@ public final class BeatScanner {
     }
 
     private boolean begin(ObservedBeat observed) {
-        return busy.size() < Math.ceilDiv(MOST_CALLS, rank.getAsInt() + 1) && busy.add(observed.box);
+        int sharers = rank.getAsInt() + 1;
+        boolean slow = context.bucketHealth().isSlow();
+        return busy.size() < Math.ceilDiv(slow ? MOST_SLOW_CALLS : MOST_CALLS, sharers)
+                && !isBusyWith(observed)
+                && (!slow || pacer.takeTurn(slowRate(sharers)))
+                && busy.add(observed.box);
+    }
+
+    private double slowRate(int sharers) {
+        double all = follower.roster().timings().sealRate(table.onTime());
+        return wroteTheMark.getAsBoolean() ? all : BACKUPS_SHARE * all / sharers;
     }
 
     private void end(ObservedBeat observed) {

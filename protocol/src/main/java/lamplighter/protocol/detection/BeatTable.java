@@ -16,8 +16,10 @@ import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.ProgressMark;
+import lamplighter.protocol.roster.RevisionClock;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.time.StoreTime;
@@ -38,6 +40,7 @@ public final class BeatTable {
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
     private int listed;
+    private int onTime;
 
     /** Since when this node has been listing, and has seen no box come back from an outage. */
     private @Nullable LocalTick calmSince;
@@ -60,7 +63,7 @@ public final class BeatTable {
         for (ProgressMark.Silent silent : seen.mark().silent()) {
             Member member = follower.roster().member(silent.member());
             if (member != null && silent.watch() != null) {
-                of(member.box()).takeUp(BeatAge.handedOn(silent.watch(), seen));
+                of(member.box()).takeUp(BeatAge.handedOn(silent.watch(), seen), silent.beatingAt());
             }
         }
         beats.values().removeIf(observed -> observed.age == null && member(observed.box) == null);
@@ -143,6 +146,18 @@ public final class BeatTable {
         return listed;
     }
 
+    /** How many of those were on time. */
+    int onTime() {
+        return onTime;
+    }
+
+    /** Whether its stamp shows that the box is alive. Unlike being overdue, it takes only one listing to tell. */
+    boolean isOnTime(ObservedBeat observed) {
+        return observed.age != null
+                && !Beat.signalsSeal(observed.signal)
+                && observed.seenAt.isBefore(nextDue(observed).plus(Timings.BEAT_SLACK));
+    }
+
     boolean isBeating(ObservedBeat observed) {
         return observed.age != null && !isOverdue(observed);
     }
@@ -205,15 +220,21 @@ public final class BeatTable {
                         || lateBeats.areCommonAmong(follower.roster().members().size()));
     }
 
-    /** Whether the mark says that the box was beating long after this version was stamped, which has then been put back. */
-    boolean markBelies(String box, StoreTime stamped, StoreTime storeNow) {
-        ProgressMark mark = requireNonNull(follower.head()).progress();
-        Member member = member(box);
-        return mark != null
-                && member != null
-                && mark.at().since(stamped).compareTo(Timings.LONGEST_LEASE.dividedBy(2)) > 0
-                && mark.clears(member)
-                && follower.revisionClock().isSteadySince(mark.at(), storeNow, context.now());
+    /** If the mark says that the box was beating long after this version was stamped, the version has been put back. */
+    private void compareWithTheMark(ObservedBeat observed, StoreTime stamped, StoreTime storeNow) {
+        RosterHead head = requireNonNull(follower.head());
+        ProgressMark mark = head.progress();
+        Member member = member(observed.box);
+        LocalTick now = context.now();
+        if (mark == null || member == null || !ObservedBeat.isLongBefore(stamped, mark.at()) || !mark.clears(member)) {
+            return;
+        }
+        RevisionClock clock = follower.revisionClock();
+        if (clock.isSteadySince(mark.at(), head.revision() - 1, storeNow, now)) {
+            observed.age = requireNonNull(observed.age).wentBack(now);
+        } else if (clock.isSteadySince(mark.at(), head.revision(), storeNow, now)) {
+            observed.doubt(mark.at()); // Or the store's clock has stepped back since the mark.
+        }
     }
 
     /** The working time from then until its beat was last seen. One slow listing must not make the whole fleet look late. */
@@ -241,8 +262,8 @@ public final class BeatTable {
             }
         }
         observed.saw(tag, stamped, storeNow, signal, now);
-        if ((before == null || !before.tag().equals(tag)) && markBelies(observed.box, stamped, storeNow)) {
-            observed.age = requireNonNull(observed.age).wentBack(now);
+        if (before == null || !before.tag().equals(tag)) {
+            compareWithTheMark(observed, stamped, storeNow);
         }
     }
 
@@ -268,6 +289,7 @@ public final class BeatTable {
         listed = (int) all().stream()
                 .filter(observed -> !Beat.signalsSeal(observed.signal))
                 .count();
+        onTime = (int) all().stream().filter(this::isOnTime).count();
     }
 
     private boolean isOverdue(ObservedBeat observed) {

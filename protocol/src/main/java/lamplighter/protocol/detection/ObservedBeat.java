@@ -6,10 +6,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.roster.ProgressMark;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,13 @@ final class ObservedBeat {
     @Nullable
     BeatAge displacement;
 
+    /**
+     * The time of a mark that found the box beating, if the version's stamp is long before that and the store's clock may
+     * have stepped back in between. Only the body can tell such a beat from one that was put back.
+     */
+    @Nullable
+    StoreTime beatingAt;
+
     /** When each edge last said that the box has stopped asking it for vouches. */
     private final Map<String, LocalTick> silentTo = new HashMap<>(0);
 
@@ -66,6 +75,8 @@ final class ObservedBeat {
 
     /** The watch that the progress marks hand on. */
     private @Nullable BeatAge handedOn;
+
+    private @Nullable StoreTime handedOnBeatingAt;
 
     ObservedBeat(String box, LocalTick now) {
         this.box = box;
@@ -100,10 +111,13 @@ final class ObservedBeat {
             // A version last seen a whole lease ago is spent, and the store's clock may have stepped since.
             boolean recent = now.isBefore(askedAt.plus(Timings.LONGEST_LEASE));
             age = joined(former != null && recent ? first.after(former, now) : first, handedOn);
+            // An eviction goes on with the watch of the beat that it bars, and repeats its body.
+            beatingAt = newSignal == BoxState.EVICTED.signal() ? beatingAt : null;
         }
         seenAt = now;
         askedAt = asOf;
         signals(newSignal, now);
+        takeUpDoubt();
     }
 
     void sawNothing(LocalTick now) {
@@ -112,9 +126,40 @@ final class ObservedBeat {
         signals(ABSENT, now);
     }
 
-    void takeUp(BeatAge watch) {
+    void takeUp(BeatAge watch, @Nullable StoreTime doubt) {
         handedOn = joined(watch, handedOn);
+        handedOnBeatingAt = doubt;
         age = age == null ? null : joined(age, handedOn);
+        takeUpDoubt();
+    }
+
+    static boolean isLongBefore(StoreTime sent, StoreTime mark) {
+        return mark.since(sent).compareTo(Timings.LONGEST_LEASE.dividedBy(2)) > 0;
+    }
+
+    void doubt(StoreTime mark) {
+        beatingAt = mark;
+        age = requireNonNull(age).doubted();
+    }
+
+    /** Before any verdict. A doubted version counts as put back, unless its body says that it is as new as the mark. */
+    void settleDoubt(LocalTick now) {
+        Beat beat = beatingAt != null && isRead() ? beat() : null;
+        if (beat != null
+                && age != null
+                && age.order() != ProgressMark.Order.WENT_BACK
+                && (beat.sentAfter() == null || isLongBefore(beat.sentAfter(), requireNonNull(beatingAt)))) {
+            age = age.wentBack(now);
+        }
+    }
+
+    private void takeUpDoubt() {
+        if (handedOnBeatingAt != null
+                && handedOn != null
+                && age != null
+                && (age.tag().equals(handedOn.tag()) || signal == BoxState.EVICTED.signal())) {
+            doubt(handedOnBeatingAt);
+        }
     }
 
     /** The body proves that this version was written by then. */

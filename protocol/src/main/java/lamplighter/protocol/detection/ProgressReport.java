@@ -40,7 +40,10 @@ public final class ProgressReport {
             LocalTick notice = now.plus(Timings.MARK_PERIOD);
             due = due.orLater(notice.orEarlier(dueBefore.getOrDefault(member.number(), notice)));
             named.add(new ProgressMark.Silent(
-                    member.number(), due.since(now).toMillis(), watch == null ? null : watch.toHandOn(now)));
+                    member.number(),
+                    due.since(now).toMillis(),
+                    watch == null ? null : watch.toHandOn(now),
+                    observed.beatingAt));
         }
         named.sort(Comparator.comparingLong(ProgressMark.Silent::dueMillis));
         return new ProgressMark(

@@ -47,6 +47,7 @@ public final class Sealer {
         LocalTick next = null;
         for (ObservedBeat observed : table.all()) {
             Member member = table.member(observed.box);
+            observed.settleDoubt(now);
             BeatAge age = observed.age;
             if (scanner.isBusyWith(observed) || observed.hasNews(member, now)) {
                 continue;

@@ -39,6 +39,7 @@ public final class Takeover {
     private final Wardens wardens = new Wardens();
     private List<Member> ranked = List.of();
     private long rankedEpoch;
+    private LocalTick crowdSeenAt = LocalTick.LONG_AGO;
 
     /** @param incarnation gives the agent's current one, or the empty string */
     public Takeover(
@@ -60,7 +61,9 @@ public final class Takeover {
     public boolean isDue() {
         boolean crowdedOut =
                 rank() >= MOST_UNDER_A_THROTTLE && context.bucketHealth().throttledLately(context.now());
-        return !crowdedOut && !follower.readAt().isBefore(at());
+        return !crowdedOut
+                && context.elapsed(crowdSeenAt, Timings.MARK_LATE)
+                && !follower.readAt().isBefore(at());
     }
 
     /** When this box steps in, unless the roster has moved on by then. */
@@ -111,6 +114,21 @@ public final class Takeover {
         return (int) table.all().stream()
                 .filter(other -> (other.score > score || first.contains(other.box)) && table.isBeating(other))
                 .count();
+    }
+
+    /**
+     * After each listing. On a slow bucket the work is late because it is slow, and each box that lists makes it slower.
+     * So a box that sees a crowd before it leaves the work to them for a while.
+     */
+    public void noteCrowd() {
+        long score = scoreOf(box);
+        if (context.bucketHealth().isSlow()
+                && table.all().stream()
+                                .filter(other -> other.score > score && table.isOnTime(other))
+                                .count()
+                        >= MOST_UNDER_A_THROTTLE) {
+            crowdSeenAt = context.now();
+        }
     }
 
     static long scoreOf(String box) {

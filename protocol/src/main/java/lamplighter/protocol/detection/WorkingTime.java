@@ -35,7 +35,7 @@ final class WorkingTime {
             totals.put(now, Duration.ZERO);
         } else if (last.getKey().isBefore(now) && health.takesBeats(now)) {
             Duration span = Spans.min(now.leftAt(last.getKey().orLater(health.takesBeatsSince())), Timings.BEAT_SLACK);
-            totals.put(now, last.getValue().plus(Spans.times(span, pace())));
+            totals.put(now, last.getValue().plus(Spans.times(span, pace(now))));
         }
         if (totals.size() > POINTS_KEPT) {
             totals.pollFirstEntry();
@@ -54,7 +54,7 @@ final class WorkingTime {
     }
 
     /** Chosen so that, whatever share of calls fails, about one live box in 100,000 fails to beat throughout a grace. */
-    private double pace() {
-        return Math.pow(1 - health.failingShare(), 2);
+    private double pace(LocalTick now) {
+        return Math.pow(1 - health.failingShare(now), 2);
     }
 }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param strikes how many of its predecessors' crashes still count towards probation
  * @param witnesses the edges whose vouches it also needs. A seal keeps them only if the box may still be riding on them.
  * @param sent when it was sent, by the roster's revisions; may be empty
+ * @param sentAfter when it was sent at the earliest, by the clock of the last progress mark that the box had read
  * @param verdict present once it is evicted or sealed
  */
 public record Beat(
@@ -51,6 +52,7 @@ public record Beat(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<RevisionClock.Offset> sent,
 
+        @Nullable StoreTime sentAfter,
         @Nullable Verdict verdict) {
 
     public static final String PREFIX = "beats/";
@@ -131,6 +133,7 @@ public record Beat(
                 Load.NONE,
                 term,
                 List.of(),
+                null,
                 null);
     }
 
@@ -230,6 +233,7 @@ public record Beat(
                 load,
                 term,
                 sent,
+                sentAfter,
                 reason);
     }
 }

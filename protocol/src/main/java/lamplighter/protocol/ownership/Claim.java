@@ -58,6 +58,8 @@ final class Claim {
     private @Nullable Consumer<Job> writeOverEarlyRead;
     private Duration wait = FIRST_WAIT;
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
+    private boolean tried;
+    private boolean queuedAsStandby;
     private boolean wantedMeanwhile;
     private boolean leftToFirstHeir;
     private long claimed = -1;
@@ -102,6 +104,8 @@ final class Claim {
             queue(writeOverEarlyRead == null ? 2 : 1, requireNonNullElse(writeOverEarlyRead, this::read));
         } else if (blockedBy != null && writeOverEarlyRead != null && !isHeir(blockedBy)) {
             queue(); // It is to hand the slot over after all.
+        } else if (queued != null && queuedAsStandby && isHeir(ownership.self())) {
+            queue(); // A write is to follow the read, and the box's pace depends on that.
         }
     }
 
@@ -118,18 +122,32 @@ final class Claim {
 
     void queue() {
         queue(isHeir(ownership.self()) ? 2 : 1, this::read);
+        queuedAsStandby = requestsLeft == 1;
     }
 
     private void queue(int requests, Consumer<Job> work) {
         leaveQueue();
         blockedBy = null;
         writeOverEarlyRead = null;
+        queuedAsStandby = false;
         requestsLeft = requests;
-        queued = ownership.budget().enqueue(Priority.CLAIM, context.now(), job -> {
+        queued = ownership.budget().enqueue(Priority.CLAIM, placeInQueue(), requests, job -> {
             queued = null;
             callingSince = context.now();
             work.accept(job);
         });
+    }
+
+    /**
+     * A slot that another heir was given lately may never have been claimed, and so be close to its deadline. Those go first,
+     * beginning with the ones that came last in that heir's queue.
+     */
+    private LocalTick placeInQueue() {
+        Duration ago = ownership
+                .roster()
+                .givenToAnotherAgo(
+                        slot, ownership.self().number(), ownership.follower().storeNow());
+        return tried || ago == null ? context.now() : LocalTick.LONG_AGO.plus(ago.minusNanos(slot));
     }
 
     private void leaveQueue() {
@@ -223,6 +241,7 @@ final class Claim {
         writeOverEarlyRead =
                 isHeir(owner) ? job -> write(binding, tag, ownership.follower().storeNow(), epoch, job) : null;
         callingSince = null;
+        tried = true;
         blockedBy = owner;
         ownership.preparation().expect(owner.box(), slot);
         ownership.follower().reach(owner.admitted(), () -> {});

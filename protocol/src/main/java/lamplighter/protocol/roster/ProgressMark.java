@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,13 @@ public record ProgressMark(StoreTime at, List<Silent> silent) {
      * @param member its number
      * @param dueMillis how long after this mark it should have left the roster; negative if that has passed
      * @param watch null if there is no version to watch
+     * @param beatingAt the time of an earlier mark that did not name it, if that version's stamp is long before
      */
     public record Silent(
-            int member, long dueMillis, @Nullable Watch watch) {}
+            int member,
+            long dueMillis,
+            @Nullable Watch watch,
+            @Nullable StoreTime beatingAt) {}
 
     /**
      * One version of a beat had stood for so long when the mark was written. That stays true however late it is read.
@@ -62,6 +67,14 @@ public record ProgressMark(StoreTime at, List<Silent> silent) {
                 LocalTick.LONG_AGO,
                 new StoreTime(0),
                 LocalTick.LONG_AGO);
+
+        /** The least that the clock of this mark shows by now, if it has not stepped. Null before the first mark. */
+        public @Nullable StoreTime reckon(LocalTick now) {
+            return equals(NONE)
+                    ? null
+                    : new StoreTime(mark.at.epochMillis()
+                            + Timings.surely(now.since(at)).toMillis());
+        }
 
         public LocalTick dueOf(Silent silent) {
             return writtenAbout.plus(Duration.ofMillis(silent.dueMillis()));

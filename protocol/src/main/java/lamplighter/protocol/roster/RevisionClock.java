@@ -84,9 +84,10 @@ public final class RevisionClock {
         }
     }
 
-    /** Whether the store's clock is known to have kept pace with ours since it showed that time. */
-    public boolean isSteadySince(StoreTime then, StoreTime storeNow, LocalTick now) {
+    /** Whether the store's clock has kept pace with ours since it showed an earlier time, and that revision or an older one. */
+    public boolean isSteadySince(StoreTime then, long revision, StoreTime storeNow, LocalTick now) {
         return revisions.stream()
+                .filter(known -> known.revision() <= revision)
                 .anyMatch(known -> known.storeTime().since(then).isNegative() && known.isSteadyUntil(now, storeNow));
     }
 

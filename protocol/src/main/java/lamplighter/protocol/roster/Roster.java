@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param standbys for each slot whose heir has gone silent, the number of the member that is next in line. It is negated
  *     once an earlier standby has gone silent too, and any box may then take the slot. Null while there are none.
  * @param riders how many members had been admitted when {@code ride-out} was last turned off, if it ever was
+ * @param heirChanges null until a slot has had an heir, and in a snapshot by an older release
  */
 public record Roster(
         long epoch,
@@ -48,7 +51,8 @@ public record Roster(
         @Nullable
         SlotTable standbys,
 
-        @Nullable Integer riders) {
+        @Nullable Integer riders,
+        @Nullable HeirChanges heirChanges) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
@@ -65,6 +69,7 @@ public record Roster(
             SlotTable.EMPTY,
             new TreeSet<>(),
             List.of(),
+            null,
             null,
             null,
             null);
@@ -137,6 +142,11 @@ public record Roster(
     /** 0 if it has none. The number may be that of a member that has left. */
     public int standbyNumber(int slot) {
         return standbys == null ? 0 : (int) Math.abs(standbys.get(slot));
+    }
+
+    /** How long ago the slot was last given to another heir than that member, if that is within the deadline. */
+    public @Nullable Duration givenToAnotherAgo(int slot, int number, StoreTime now) {
+        return heirChanges == null ? null : heirChanges.givenAgo(slot, heirNumber(slot) != number, now);
     }
 
     /** Whether any box may claim the slot, if it is an orphan. */

@@ -20,6 +20,7 @@ final class RosterEdit {
     private @Nullable String halt;
     private int admissions;
     private @Nullable Integer riders;
+    private @Nullable HeirChanges heirChanges;
     private @Nullable List<Member> members;
     private SlotTable.Edit heirs;
     private SlotTable.Edit touched;
@@ -35,10 +36,21 @@ final class RosterEdit {
         halt = start.halt();
         admissions = start.admissions();
         riders = start.riders();
+        heirChanges = start.heirChanges();
         heirs = new SlotTable.Edit(start.heirs());
         touched = new SlotTable.Edit(start.touched());
         standbys = new SlotTable.Edit(Objects.requireNonNullElse(start.standbys(), SlotTable.EMPTY));
         blanks = start.blanks();
+    }
+
+    RosterEdit apply(RosterHead.Step step) {
+        apply(step.change());
+        int[] pairs = step.change().heirs();
+        if (pairs != null && pairs.length > 0) {
+            heirChanges =
+                    Objects.requireNonNullElse(heirChanges, HeirChanges.NONE).with(pairs, step.at());
+        }
+        return this;
     }
 
     /** A change with a floor ignores everything before it, so it must come first. */
@@ -57,11 +69,13 @@ final class RosterEdit {
                     List.of(),
                     null,
                     null,
+                    null,
                     null);
             epoch = start.epoch();
             halt = null;
             admissions = 0;
             riders = null;
+            heirChanges = null;
             heirs = new SlotTable.Edit(SlotTable.EMPTY);
             touched = new SlotTable.Edit(SlotTable.EMPTY);
             standbys = new SlotTable.Edit(SlotTable.EMPTY);
@@ -115,7 +129,8 @@ final class RosterEdit {
                 departures,
                 blanks,
                 named.differences(SlotTable.EMPTY).findAny().isPresent() ? named : null,
-                riders);
+                riders,
+                heirChanges);
     }
 
     private void applyToMembers(Change change) {

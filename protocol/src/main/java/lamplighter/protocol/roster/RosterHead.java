@@ -195,8 +195,7 @@ public record RosterHead(
             return null;
         }
         var edit = new RosterEdit(known);
-        steps.subList((int) Math.max(0, known.epoch() - before), steps.size())
-                .forEach(step -> edit.apply(step.change()));
+        steps.subList((int) Math.max(0, known.epoch() - before), steps.size()).forEach(edit::apply);
         return edit.finish();
     }
 }

@@ -81,13 +81,14 @@ final class RosterWriter {
         }
         boolean leading = rank == 0;
         Change change = membershipDiff.take(roster);
-        // While another warden is writing, only a departure is worth making it lose a write.
+        // While another warden is writing, only a departure is worth making it lose a write, and on a slow bucket
+        // nothing is.
         Duration turn =
                 roster.timings().takeoverDelay(rank).plus(context.bucketHealth().resendAfter());
-        if (!leading
-                && !renewMark
-                && requireNonNull(change.left()).isEmpty()
-                && !context.elapsed(follower.mark().at(), turn)) {
+        boolean yields = context.bucketHealth().isSlow()
+                ? !wroteTheMark()
+                : !leading && requireNonNull(change.left()).isEmpty();
+        if (yields && !renewMark && !context.elapsed(follower.mark().at(), turn)) {
             return;
         }
         boolean placementDue = context.elapsed(placedAt, Timings.BACKUPS_LISTING)

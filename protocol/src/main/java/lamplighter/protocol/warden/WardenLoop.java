@@ -52,7 +52,7 @@ final class WardenLoop {
         this.listed = listed;
         rank = takeover.rank();
         review = new Debouncer(context, GATHER, this::review);
-        scanner = new BeatScanner(context, follower, table, this::actingRank, this::reviewSoon);
+        scanner = new BeatScanner(context, follower, table, this::actingRank, this::wroteTheMark, this::reviewSoon);
         sealer = new Sealer(context, follower, table, scanner, withdrawals);
         writer = new RosterWriter(scope, follower, table, scanner, withdrawals, this::reviewSoon);
         context.scheduler().execute(this::list);
@@ -83,6 +83,10 @@ final class WardenLoop {
         return writer.wroteTheMark() ? 0 : rank;
     }
 
+    private boolean wroteTheMark() {
+        return writer.wroteTheMark();
+    }
+
     private void list() {
         LocalTick began = context.now();
         if (context.elapsed(follower.readAt(), Timings.BACKUPS_LISTING)) {
@@ -91,6 +95,7 @@ final class WardenLoop {
         scanner.list(() -> {
             listedAt = context.now();
             rank = takeover.rankAmongTheLiving();
+            takeover.noteCrowd();
             if (rank == 0) {
                 BeatCollector.collect(context, table, scanner);
             }

@@ -3,6 +3,7 @@ package lamplighter.protocol.budget;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import lamplighter.protocol.Context;
@@ -30,6 +31,20 @@ class BudgetTest {
         budget.ownPart(1000, 0);
 
         assertThat(requestsIn(10)).isBetween(0.098 * TIMINGS.spareRate(), 0.102 * TIMINGS.spareRate());
+    }
+
+    @Test
+    void aBoxThatFallsBehindFinishesWithTheRest() {
+        budget.fleetGiven(100_000, 100_000);
+        read(Priority.CLAIM, 1000);
+        budget.ownPart(1000, 0);
+        Duration fleetNeeds = budget.fleetNeeds();
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
+        world.runFor(fleetNeeds.dividedBy(5));
+        world.failWith(null);
+        world.runFor(fleetNeeds.multipliedBy(4).dividedBy(5).plusSeconds(1));
+
+        assertThat(requestsIn(10)).isZero();
     }
 
     @Test
@@ -80,13 +95,14 @@ class BudgetTest {
     @Test
     void aRetryThatWaitsForItsTurnIsNoOutage() {
         var slow = new Budget(context, () -> new Timings(Settings.DEFAULT, 3000), () -> true);
+        slow.fleetGiven(100_000, 100_000);
         world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "500"));
         slow.enqueue(Priority.CLAIM, context.now(), job -> RetriedReads.object(job.context(), "key", _ -> job.end()));
         world.runFor(ofSeconds(1));
         world.failWith(null);
         world.runFor(ofSeconds(20));
 
-        assertThat(context.bucketHealth().answeredAt()).isNotEqualTo(LocalTick.LONG_AGO);
+        assertThat(context.bucketHealth().lastFailure()).isNull();
         assertThat(context.bucketHealth().returnedAt()).isEqualTo(LocalTick.LONG_AGO);
     }
 

@@ -84,6 +84,24 @@ abstract class Incident {
         }
     }
 
+    void settle(int boxes, int edges, int slots, Settings settings) {
+        build(boxes, edges, slots, settings, Set.of());
+        fleet.open();
+        runFor(40);
+    }
+
+    /** The worst that the deadlines are promised to hold in. */
+    void worstBrownOut() {
+        fleet.store().slow(seconds(0.5), FOR_GOOD);
+        fleet.store().throttle(history.roster().settings().budget() / 3, FOR_GOOD);
+        fleet.store().suffer(RequestFault.ERROR_BEFORE, 0.095, FOR_GOOD);
+    }
+
+    List<BoxMachine> pool(int number) {
+        String name = fleet.spec().pools().get(number).name();
+        return fleet.boxes().stream().filter(box -> box.pool().equals(name)).toList();
+    }
+
     void runFor(double seconds) {
         fleet.runFor(seconds(seconds));
     }

@@ -2,9 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
@@ -14,14 +12,11 @@ import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.ownership.Tenure;
-import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Traffic;
-import lamplighter.simulator.store.RequestFault;
-import lamplighter.simulator.store.StoreQuirk;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -52,39 +47,8 @@ class KnownGapsTest extends Incident {
         }
     }
 
-    private void settle(int boxes, int edges, int slots, Settings settings) {
-        build(boxes, edges, slots, settings, Set.of());
-        fleet.open();
-        runFor(40);
-    }
-
-    /** The worst that the deadlines are promised to hold in. */
-    private void brownOut() {
-        fleet.store().slow(seconds(0.5), FOR_GOOD);
-        fleet.store().throttle(history.roster().settings().budget() / 3, FOR_GOOD);
-        fleet.store().suffer(RequestFault.ERROR_BEFORE, 0.095, FOR_GOOD);
-    }
-
-    private List<BoxMachine> pool(int number) {
-        String name = fleet.spec().pools().get(number).name();
-        return fleet.boxes().stream().filter(box -> box.pool().equals(name)).toList();
-    }
-
     private boolean within(double limit, BooleanSupplier condition) {
         return fleet.runUntil(condition, seconds(limit));
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K19-rejoined-heir-is-late.md", withExceptions = Gap.class)
-    void orphansAreReboundThoughTwoSitesAreCutOffInTurnInABrownOut() {
-        settle(600, 0, 16_384, Settings.DEFAULT);
-        pool(0).forEach(box -> box.uplink().cut(seconds(30)));
-        runFor(4);
-        brownOut();
-        runFor(26);
-        pool(1).forEach(box -> box.uplink().cut(FOR_GOOD));
-
-        runWatchedBy("ReboundIn60", 70);
     }
 
     @Test
@@ -93,35 +57,6 @@ class KnownGapsTest extends Incident {
         var deadlines = new Deadlines(new Timings(Settings.DEFAULT, 3000), CatalogHead.DEFAULT_SLOTS);
 
         demand(deadlines.rebound(Deadlines.Case.BROWN_OUT).compareTo(Deadlines.REBOUND) <= 0, "the sum is within 60 s");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K21-many-slots-in-a-brown-out.md", withExceptions = Gap.class)
-    void sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls() {
-        build(600, 0, 16_384, Settings.DEFAULT, EnumSet.of(StoreQuirk.OPAQUE_TAGS));
-        fleet.makeCluster();
-        fleet.startBoxes();
-        runFor(20);
-        fleet.importHostnames();
-        brownOut();
-
-        runWatchedBy("ReboundIn60", 70);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K22-clock-steps-back-before-the-last-beat.md", withExceptions = Gap.class)
-    void aDeathIsKnownSoonAfterAnOutageThoughTheStoresClockSteppedBack() {
-        open(6, 0);
-        BoxMachine box = bystanders().getFirst();
-        IncarnationHistory life = lifeOf(box);
-        runUntilItHasBeaten(box);
-        long last = life.lastBeatAt();
-        fleet.store().table().stepClock(seconds(-120));
-        runUntil(() -> life.lastBeatAt() > last);
-        box.powerOff();
-        fleet.store().goAway(seconds(50), true);
-
-        runWatchedBy("DeathKnownIn45", 80);
     }
 
     /** It misses by little, and not in every draw, so there are several. */
@@ -133,7 +68,7 @@ class KnownGapsTest extends Incident {
             List<BoxMachine> survivors = bystanders().subList(0, left);
             fleet.store().goAway(seconds(50), true);
             fleet.boxes().stream().filter(box -> !survivors.contains(box)).forEach(Machine::powerOff);
-            brownOut();
+            worstBrownOut();
 
             runWatchedBy("DeathKnownIn45", 66);
         }
