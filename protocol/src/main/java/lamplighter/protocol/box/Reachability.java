@@ -81,6 +81,8 @@ final class Reachability {
 
     /** A busy bucket refuses calls of every kind. One that refuses only this box's reads may do so for ever. */
     private boolean beatsAreRefusedToo() {
-        return !context.elapsed(context.bucketHealth().refusedWrites().failedAt(), LATELY);
+        // Under a throttle it beats only every few seconds, and those of the last ten may all have been lucky.
+        return !context.elapsed(context.bucketHealth().refusedWrites().failedAt(), LATELY)
+                || !context.elapsed(context.bucketHealth().writeThrottledAt(), Timings.LONGEST_LEASE.multipliedBy(2));
     }
 }
