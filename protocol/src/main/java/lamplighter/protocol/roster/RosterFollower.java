@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.ListResult;
@@ -177,8 +178,15 @@ public final class RosterFollower {
         propose(requireNonNull(head).with(change, context.uniqueId(), storeNow), landed);
     }
 
-    /** As above, for a successor of {@link #head}. */
+    /** As above, for a successor of {@link #head}. Nothing is written on a read that is older than a lease. */
     public void propose(RosterHead next, Consumer<Boolean> landed) {
+        BucketHealth health = context.bucketHealth();
+        if (context.elapsed(
+                lastReadBegan, roster.timings().lease(health.latency(), health.throttling(context.now())))) {
+            // Where If-Match creates a missing key, a node that was sealed meanwhile could put its own roster back.
+            refresh(() -> landed.accept(false));
+            return;
+        }
 
         ConditionalWrite.start(context, new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next)), outcome -> {
             if (outcome instanceof ConditionalWrite.Landed(ETag newTag, StoreTime now)) {
