@@ -23,7 +23,9 @@ An independent test ran a Node app that works in slices of 20 ms, at 150 request
 Node answers an unknown `Expect` with 417 by itself, and only after the app has ended the reply before. So the box sends such a request behind the reply. If the very next bytes are that
 answer, the body was read and nothing trails the reply. It does so only for an app with eight connections open that promises `Keep-Alive`. That test then passed: 2,875 of 2,875, at a median of 20 ms (`ProbeTest`).
 
-Two risks remain, for busy Node apps only. One that blocks its loop beyond its `keepAliveTimeout` closes kept connections unread, as it does behind any proxy. And the answer carries no secret, so an app
+Later tests narrowed that to apps that [cannot accept in time](bugs/F131-node-app-closes-kept-connections.md), and added [uvicorn](bugs/F146-busy-uvicorn-app-starves.md).
+
+Two risks remain for those. One that blocks its loop beyond its `keepAliveTimeout` closes kept connections unread, as it does behind any proxy. And the answer carries no secret, so an app
 that writes a visitor's bytes past its stated length could be made to imitate it.
 
 The same test found that a driver's `list` which failed for 2 s got an app at its own address killed as not listening, since every request needed one. A failed listing is asked again (`FailedListingTest`).

@@ -1,4 +1,4 @@
-// A root agent is given a program in a folder that only root may enter.
+// A root agent on loopback is given a program in a folder that only root may enter.
 // Right: the box refuses to start, or the app does not run as root. CONTROL=1 opens the folder.
 const { CONTROL, must, reproduce, sharedFolder, sites } = require("./lib/apps-helper.cjs");
 

@@ -1,9 +1,13 @@
-# F117: `System.exit` in a handler darkens that app for 155 s
+# F117: `System.exit` in a handler darkened that app for 155 s
 
-**Found by** an independent test of the library. **Open.**
+**Found by** an independent test of the library.
 
-**Cause.** With the example's shutdown hook, `close()` waits for the handler, which waits in `exit` for the hook, and ignores interrupts. The box beats on and keeps the closed slot until the drain gives up.
+**Cause.** With the example's shutdown hook, `close()` waited for the handler, which waits in `exit` for the hook, and ignores interrupts. The box beat on and kept the closed slot until the drain gave up.
 
-**The fix left to try** is for a box whose app does not stop to cease beating, so that its lease hands the app on. Calling the app stopped would let its threads run beside the next owner.
+**Fix.** `close()` looks once a second whether a thread of a run is inside `Runtime.exit`, from which none returns. It then gives the other apps 15 s to move, and returns. The JVM ends, and the lease hands the app on.
 
-**Test.** `open-bugs/F117-library-exit-from-a-handler-darkens-its-app.cjs`, expected to fail.
+**Options.** Calling the app stopped would let its other threads run beside the next owner. Giving up on every handler that ignores an interrupt would cost a slow one's app its `close()` at an ordinary SIGTERM.
+
+**Test.** `LibraryIT.anAppThatCallsExitIsServedElsewhereWithinAMinute`. The script that showed it was served again after 22 s.
+
+**Cost.** An app whose box is still waiting for its turn to drain after those 15 s is not closed in order.

@@ -16,4 +16,7 @@ gets its last chunk only once the guard has said that it is not killing the run,
 **Cost.** One round trip to the guard before such a reply ends, shared by a run's requests; not measured. An app that exits right after a whole reply and leaves a helper running may have that reply marked as cut.
 The crash of a worker, or of a driver's app, still looks like the end: nothing tells the box of it in time.
 
+**Why the rest stays.** A worker that finishes and one that is killed send the same bytes and the same FIN, and so does a thread that throws half way. Only a worker's parent learns its exit status, and a forking server's
+workers exit after every reply. Watching every process of a run would cut whole replies for a sibling's crash, and still miss the thread. Refusing replies of no length would refuse Python's own server. An app closes the gap by stating a length or sending chunks.
+
 **What is open** is shown by `open-bugs/F45-crashed-workers-reply-looks-whole.cjs`, which is expected to fail.

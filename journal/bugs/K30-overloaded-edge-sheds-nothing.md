@@ -6,8 +6,8 @@
 
 **Cause.** Each pass over the sockets took seconds, and every request needs several.
 
-**Fix.** **Partly fixed.** Once a thread's passes have been slow for 2 s, an app may begin only eight requests in each late pass, and the rest are refused. The case wants nine in ten of
-the bystander's 124 requests answered, and **still fails**. One run each, on a busy machine but a core of the edge's own:
+**Fix.** Once a thread's passes have been slow for 2 s, an app may begin only eight requests in each late pass, and the rest are refused. The case wants nine in ten of
+the bystander's 124 requests answered, which that alone did not reach. One run each, on a busy machine but a core of the edge's own:
 
 | version | the bystander's answered | the hot app's unanswered |
 |---|---|---|
@@ -16,12 +16,19 @@ the bystander's 124 requests answered, and **still fails**. One run each, on a b
 | **Shedding until nothing has been refused for 5 s** | 84 | 0 |
 | The same, starting after 0.7 s (two runs) | 86, 77 | 18, 193 |
 
-All of the remaining failures are in the first 8 to 10 s, while the hot app's client opens up to 1,500 connections. The likely cause, not confirmed, is that one starved thread accepts them, and
-the bystander's wait behind them, where nothing says which app they are for. A listener for each thread is the next thing to try. On the core that the case picks, which others were using,
-the edge served under 100 requests a second, and only the first version was run there.
+The remaining failures were in the first 8 to 10 s, while the hot app's client opens up to 1,500 connections. The guess was that one starved thread accepts them. The listen queue did hold 1,100, but
+emptying it changed nothing. Each thread then made TLS connections to the box, 16 at a time, with 2% of a core, and the bystander's request waited in line behind the hot app's. On the case's own core, at a load of 55 to 70:
 
-**Test.** `LoadShedderTest` and `ContainmentTest.anEdgeThatStaysShortOfCpuRefusesSomeOfAHotAppsRequestsAndNoneOfANeighbours`.
+| change | the bystander's answered |
+|---|---|
+| None | 96 |
+| A thread that only accepts | 98 |
+| Apps take turns at new connections (two runs) | 88, 100 |
+| **Both, and a thread that is late dials once at a time** (two runs) | 124, 123 |
 
-**Cost.** A starved edge refuses requests that might have been served late: 29% of the hot app's, against 11% that timed out without it.
+The last change was not measured alone. The case and its control pass, with 124 each.
 
-**What is open** is shown by `open-bugs/K30-overloaded-edge-sheds-nothing.cjs`, which is expected to fail.
+**Tests.** `LoadShedderTest`, `AcceptTest.anEdgesBusyLoopKeepsNoClientFromTheOthers`, and in `ContainmentTest` `anEdgeThatStaysShortOfCpuRefusesSomeOfAHotAppsRequestsAndNoneOfANeighbours`,
+`appsTakeTurnsAtTheConnectionsThatAreBeingMade` and `aLoopThatIsLateMakesOneConnectionAtATime`.
+
+**Cost.** A starved edge refuses requests that might have been served late: 17 to 29% of the hot app's, against 11% that timed out without it. It opens many streams to one box more slowly; not measured.
