@@ -165,6 +165,8 @@ class TerminatorsIT {
                 "X-Forwarded-Host",
                 "X-Forwarded-Proto",
                 "X-Forwarded-Port",
+                "X-Forwarded-User",
+                "X-Forwarded-Only",
                 "X-Real-IP",
                 "Forwarded")) {
             options.addAll(List.of("--header", name + ": untrue"));

@@ -21,6 +21,9 @@ public final class TrustedProxies {
     private static final AsciiString PROTO = AsciiString.cached("X-Forwarded-Proto");
     private static final AsciiString HTTP = AsciiString.cached("http");
 
+    /** From a proxy that cannot drop its visitor's headers by prefix: the names of those that it has set itself. */
+    private static final AsciiString ONLY = AsciiString.cached("X-Forwarded-Only");
+
     private final List<IpSubnetFilterRule> networks;
 
     private TrustedProxies(List<IpSubnetFilterRule> networks) {
@@ -58,6 +61,9 @@ public final class TrustedProxies {
             return;
         }
         Headers.dropIf(headers, name -> Headers.describesClient(name) && !Headers.isPlain(name));
+        if (headers.contains(ONLY)) {
+            Headers.dropIf(headers, name -> Headers.describesClient(name) && !headers.containsValue(ONLY, name, true));
+        }
         List<String> chain = new ArrayList<>(headers.getAll(FOR));
         chain.add(address);
         headers.set(FOR, String.join(", ", chain));
