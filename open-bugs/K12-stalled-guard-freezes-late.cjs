@@ -49,21 +49,15 @@ exec ${example(fleet, "counter-app")}/driver.py "$1"
     `NOTES=${notes}`,
     "PATH=/usr/bin:/bin",
   ];
-  const flags = [
-    "--app-driver",
-    driver,
-    ...variables.flatMap((entry) => ["--app-env", entry]),
-  ];
-  const column = (box, i) =>
-    lines(`${notes}/${box}`).map((line) => Number(line.split(" ")[i]));
+  const flags = ["--app-driver", driver, ...variables.flatMap((entry) => ["--app-env", entry])];
+  const column = (box, i) => lines(`${notes}/${box}`).map((line) => Number(line.split(" ")[i]));
   const edge = await fleet.edge(),
     first = await fleet.box("box-1", { flags, store: way.port });
   const begins = async (box) => {
     await must(
       `the app starts on ${box}`,
       120,
-      async () =>
-        (await edge.get(host, { timeout: 5 })) && column(box, 0).length,
+      async () => (await edge.get(host, { timeout: 5 })) && column(box, 0).length,
     );
     endLater(column(box, 0)[0]);
   };
