@@ -14,7 +14,7 @@
   dead man's switch and the next agent kill by it. The app's own user id would not do, since a machine's agents share it.
 
 **What is left.**
-- An agent that is not root has no such tie to give, and an app under `--app-user=root` can cut it. Both take a flag that gives up keeping apps apart. A container with only some of the ids has no group to spare. Cgroups close all three. A seccomp filter cannot read the limit that a call sets, so it would forbid the mark itself.
+- An agent that is not root has no such tie to give, and an app under `--app-user=root` can cut it. Both take a flag that gives up keeping apps apart. A container with only some of the ids has no group to spare. Cgroups close all three. A seccomp filter cannot read the limit that a call sets, so it would forbid the mark itself. `open-bugs/K12-process-outlives-an-ordinary-users-box.cjs` shows it, and is expected to fail.
 - Under a driver, a guard that stalls just as its freeze is due, with the bucket lost, makes that freeze late. With a `freeze` of 0.8 s the app ran until 1.43 s after it was due, against 0.82 s, and stopped 1.0 s before its next copy began (one run each).
   `open-bugs/K12-stalled-guard-freezes-late.cjs` shows it, and is expected to fail. No fix was built. A second more in every driver's lease would close it for one round of apps, and nearly double a short lease; with more rounds the agent must also know which the guard had frozen.
 

@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.StreamSupport;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.net.EventLoops;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AcceptTest {
     private static final int CLIENTS = 50;
@@ -52,8 +55,9 @@ class AcceptTest {
         }
     }
 
-    @Test
-    void anEdgesBusyLoopKeepsNoClientFromTheOthers() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anEdgesBusyLoopKeepsNoClientFromTheOthers(int loop) throws Exception {
         var group = EventLoops.create("test", 2);
         var busy = new CompletableFuture<Void>();
         try (var relay = Relay.toBoxes(
@@ -62,7 +66,12 @@ class AcceptTest {
                 Chain.EDGE,
                 exchange -> exchange.fail(BAD_GATEWAY, "seen"))) {
             var address = relay.listen(Chain.ANY_PORT);
-            group.iterator().next().execute(busy::join);
+            var began = new CompletableFuture<Void>();
+            StreamSupport.stream(group.spliterator(), false).toList().get(loop).execute(() -> {
+                began.complete(null);
+                busy.join();
+            });
+            began.get(30, SECONDS);
 
             // The loops get clients in turn.
             try (var one = new RawClient(address).send(RelayTest.GET);

@@ -165,11 +165,9 @@ class ProbeTest {
     @Test
     void requestsOfAnAppThatLagsWaitForKeptConnectionsAndNotInItsListenQueue() throws Exception {
         RawClient app = probedConnection();
-        for (int i = 0; i < 8; i++) {
-            open(chain.client()).send(GET);
-            open(chain.accept()).read();
+        for (int i = 0; i < 12; i++) {
+            open(chain.client()).send(GET.replace("GET / ", "GET /late "));
         }
-        open(chain.client()).send(GET.replace("GET / ", "GET /late "));
         awaitBox();
 
         app.send(NODES_ANSWER);
