@@ -165,6 +165,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public Duration freezeLead() {
+        return guard == null ? Duration.ZERO : guard.freezeTime();
+    }
+
+    @Override
     public void setRidesOut(boolean ridesOut) {
         if (guard != null) {
             guard.setRidesOut(ridesOut);

@@ -16,6 +16,7 @@ import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.membership.BeatWriter;
+import lamplighter.protocol.membership.FreezeRoom;
 import lamplighter.protocol.membership.Lease;
 import lamplighter.protocol.membership.NameClaim;
 import lamplighter.protocol.ownership.Apps;
@@ -282,6 +283,11 @@ final class Incarnation {
         @Override
         public @Nullable Duration insistence() {
             return self == null ? null : follower.roster().timings().beatInsistence();
+        }
+
+        @Override
+        public @Nullable FreezeRoom freezeRoom() {
+            return self == null ? null : keeper.freezeRoom();
         }
 
         @Override

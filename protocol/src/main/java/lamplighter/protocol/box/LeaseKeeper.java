@@ -9,6 +9,7 @@ import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.link.ToEdge;
 import lamplighter.protocol.membership.BeatWriter;
+import lamplighter.protocol.membership.FreezeRoom;
 import lamplighter.protocol.membership.Lease;
 import lamplighter.protocol.ownership.Apps;
 import lamplighter.protocol.roster.RosterFollower;
@@ -71,6 +72,11 @@ final class LeaseKeeper {
         lease.update(vouching.allowsUntil(beatWriter.allowsUntil()), vouching.ridesUntil());
     }
 
+    /** Only for a member. */
+    FreezeRoom freezeRoom() {
+        return new FreezeRoom(follower.roster().timings(), apps.freezeTime(), apps.freezeLead());
+    }
+
     boolean hasLapsedFor(Duration span) {
         return lapsedAt != null && context.elapsed(lapsedAt, span);
     }
@@ -83,8 +89,8 @@ final class LeaseKeeper {
         }
 
         @Override
-        public Duration freezeTime() {
-            return apps.freezeTime();
+        public FreezeRoom freezeRoom() {
+            return LeaseKeeper.this.freezeRoom();
         }
 
         @Override

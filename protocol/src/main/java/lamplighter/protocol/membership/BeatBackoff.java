@@ -10,13 +10,13 @@ import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aims a beat's copies at the moment when serving must stop. Each waits at most half of the time that is left, and the
+ * Aims a beat's copies at the moment when the apps must stop. Each waits at most half of the time that is left, and the
  * last leaves just in time to be acknowledged, so the box rides out any outage that is over by then. While there is slack,
  * copies slow down to the beat period, which leaves a returning bucket to the boxes that have none.
  */
 final class BeatBackoff implements Backoff {
     /** Nearly every put is answered in this time. */
-    private static final Duration LAST_COPY_LEAD = Duration.ofMillis(270);
+    static final Duration LAST_COPY_LEAD = Duration.ofMillis(270);
 
     private static final Duration LEAST_GAP = Duration.ofMillis(180);
     private static final Duration ONCE_LAPSED = Duration.ofMillis(800);

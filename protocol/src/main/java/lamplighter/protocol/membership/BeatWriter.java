@@ -34,6 +34,10 @@ public final class BeatWriter {
         @Nullable
         Duration insistence();
 
+        /** Null until the box is admitted, and so can have apps. */
+        @Nullable
+        FreezeRoom freezeRoom();
+
         /** The beat of that number is the one stored, and no other that was sent can land. */
         void landed(long sequence);
 
@@ -55,6 +59,8 @@ public final class BeatWriter {
             return sent.plus(Timings.surely(lease));
         }
     }
+
+    static final double PERIOD_JITTER = 0.02;
 
     private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO);
     private static final Duration LEAST_GAP = Duration.ofMillis(100);
@@ -156,8 +162,7 @@ public final class BeatWriter {
         }
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
-        Backoff backoff = new BeatBackoff(
-                context, period(context.now()), () -> allowsUntil().minus(Lease.STOP_MARGIN));
+        Backoff backoff = new BeatBackoff(context, period(context.now()), this::renewalDue);
         Duration gap = body.insistence();
         step = HedgedRetry.<PutResult>write(
                 context, gap == null ? backoff : backoff.insisting(context, gap), this::send, _ -> {});
@@ -258,10 +263,18 @@ public final class BeatWriter {
         body.termsChanged();
     }
 
+    private LocalTick renewalDue() {
+        FreezeRoom room = body.freezeRoom();
+        return allowsUntil().minus(Lease.STOP_MARGIN).minus(room == null ? Duration.ZERO : room.earlier());
+    }
+
     private Duration period(LocalTick now) {
-        Duration usual =
-                Timings.beatPeriod(acknowledged.lease(), context.bucketHealth().throttling(now));
+        FreezeRoom room = body.freezeRoom();
+        boolean throttling = context.bucketHealth().throttling(now);
+        Duration usual = room == null
+                ? Timings.beatPeriod(acknowledged.lease(), throttling)
+                : room.beatPeriod(acknowledged.lease(), throttling);
         // Boxes that resumed together after an outage drift apart again.
-        return Spans.times(usual, context.random().nextDouble(0.98, 1.02));
+        return Spans.times(usual, context.random().nextDouble(1 - PERIOD_JITTER, 1 + PERIOD_JITTER));
     }
 }

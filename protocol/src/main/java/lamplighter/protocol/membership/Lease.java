@@ -29,16 +29,12 @@ public final class Lease {
     /** Serving ends this long before the lease does, which is the time that the guard has to freeze the apps. */
     public static final Duration STOP_MARGIN = Duration.ofMillis(250);
 
-    /** Every lease has room for a freeze that begins this much sooner still. */
-    private static final Duration USUAL_FREEZE_TIME = Duration.ofMillis(750);
-
     /** What the lease needs from its incarnation. */
     public interface Holder {
         /** Runs the task after a roster read that begins from now on, if that read shows us as a member. */
         void confirmMembership(Runnable confirmed);
 
-        /** How much time the guard wants for freezing the apps. */
-        Duration freezeTime();
+        FreezeRoom freezeRoom();
 
         void extended(LocalTick until);
 
@@ -89,8 +85,7 @@ public final class Lease {
 
     /** The fleet's lease, and as much more as this box's apps take to freeze. */
     public Duration withRoomToFreeze(Duration fleets) {
-        Duration more = Spans.max(Duration.ZERO, holder.freezeTime().minus(USUAL_FREEZE_TIME));
-        return Spans.min(Timings.LONGEST_LEASE, fleets.plus(more));
+        return holder.freezeRoom().lease(fleets);
     }
 
     /** The lease for a beat to state now: the one wanted, or as much more as keeps the promise. */

@@ -22,6 +22,11 @@ public interface Apps {
         return Duration.ZERO;
     }
 
+    /** How long before that deadline it would begin to freeze those that run now. It wants more, for slack and for starts. */
+    default Duration freezeLead() {
+        return freezeTime();
+    }
+
     /** Whether the box is to ride out outages. Its lease cannot grow in one, so {@link #freezeTime} must look ahead. */
     default void setRidesOut(boolean ridesOut) {}
 

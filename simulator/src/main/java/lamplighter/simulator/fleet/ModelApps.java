@@ -56,6 +56,7 @@ public final class ModelApps implements Apps {
     private final List<Runnable> unheard = new ArrayList<>();
     private long guardHearsFrom;
     private Duration freezeTime = Duration.ZERO;
+    private Duration freezeLead = Duration.ZERO;
 
     ModelApps(Agent agent, BoxMachine machine) {
         this.agent = agent;
@@ -93,6 +94,17 @@ public final class ModelApps implements Apps {
     @Override
     public Duration freezeTime() {
         return freezeTime;
+    }
+
+    /** The same, and the protocol is told that the guard would begin its freeze with that much left. */
+    public void wantToFreeze(Duration time, Duration lead) {
+        freezeTime = time;
+        freezeLead = lead;
+    }
+
+    @Override
+    public Duration freezeLead() {
+        return freezeLead;
     }
 
     /** The tenures under which some app is executing at this instant. */
