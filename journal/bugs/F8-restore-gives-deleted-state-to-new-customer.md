@@ -32,6 +32,9 @@ starts at or above the floors of its name's deleted rows, and of its own lowest.
 **And a move got past it.** A copy from between the two commits of a move kept the move into an app that `recover` had left without hostnames, and an edge finished it. A reading by an independent tester found that. Such moves are cancelled.
 The exemption for wildcards was [broken as well](F129-raised-wildcard-vouches-for-any-state.md), and is gone.
 
+**So did an order.** In the simulator's seed 260142053, a `hosts add` that ran through the restore left its order on the old binding, and the order's floor counted as reached. Only the generation counts. So an app whose
+sole hostname was added back, and whose slot has had no owner since, is named in the report and needs `--app`.
+
 **Options.** Purging the state in `recover` is simpler, and destroys a living customer's data in the fourth row. A birth number in both row and binding would be
 exact, but a row's stored form is positional, so that needs a new format, and would not help a backup that exists already.
 

@@ -23,7 +23,7 @@ import lamplighter.protocol.ownership.Binding;
  * whoever asks for the app by name.
  */
 final class SurvivingState {
-    /** By app, and then by slot: the highest floor of a row that the slot has been told of. */
+    /** By app, and then by slot: the highest floor of a row that the slot has served. */
     private final SortedMap<String, SortedMap<Integer, Long>> states = new TreeMap<>();
 
     /** The catalog version of an app's last deletion that its slot remembers. */
@@ -39,7 +39,8 @@ final class SurvivingState {
         for (Map<String, Long> purges : List.of(binding.purged(), ordered)) {
             purges.forEach((app, version) -> deletions.merge(new Place(app, binding.slot()), version, Math::max));
         }
-        long highestFloor = Math.max(binding.generation() - 1, order == null ? 0 : order.floor());
+        // An order's floor proves nothing: a command that ran through the restore may have left it.
+        long highestFloor = binding.generation() - 1;
         binding.states().keySet().stream()
                 .filter(app -> !ordered.containsKey(app))
                 .forEach(

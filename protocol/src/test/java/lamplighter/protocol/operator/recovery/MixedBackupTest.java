@@ -81,6 +81,22 @@ class MixedBackupTest {
     }
 
     @Test
+    void norOneWhoseCommandLeftItsOrderInTheRestoredSlot() {
+        String key = Binding.key(0);
+        Binding older = Binding.decode(0, world.body(key)).orElseThrow();
+        deleteShop();
+        cluster.add(SHOP, null);
+        var order = new Binding.Order(cluster.explain(SHOP).rows().getFirst().floor(), 0, new TreeMap<>());
+        cluster.powerOff("a");
+        cluster.powerOff("b");
+        world.store(key, older.ordering(order, "late").replacing(null).body());
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+
+        assertThat(cluster.rows()).extracting(Row::app).doesNotContain(SHOP);
+    }
+
+    @Test
     void norOneWhoseHostnameWasStillMovingToIt() {
         Runnable olderBindings = copy("apps/");
         deleteShop();
