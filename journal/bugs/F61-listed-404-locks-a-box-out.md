@@ -11,8 +11,9 @@ halts the fleet. SeaweedFS does not send `x-amz-delete-marker` with its 404, whi
 
 A command also gives up when one call has failed ten times in a row over 30 s, throttles apart. Its count of rejections starts again at each answer, so three that are far apart do not end it.
 
-**What is left.** A node that lags so far that it asks for a deleted catalog page or snapshot from before versioning would wait on it. The manual says to turn SeaweedFS's versioning on before `init`.
+That left a node which asks for a catalog page or snapshot just after it was deleted. After 10 s such a read looks at the head, and ends if the object is no longer named (`ReplaceableRead`). This part was
+tested on a model of the store, and not on SeaweedFS.
 
-**Tests.** `RetriedReadsTest.a404ForAListedKeyIsBelievedOnlyOfAnOldBeat` and `CommandDeadlineTest`.
+**Tests.** `RetriedReadsTest.a404ForAListedKeyIsBelievedOnlyOfAnOldBeat`, `CommandDeadlineTest` and `ReplaceableReadTest`.
 
 **Cost.** Wardens may read such a key again after each listing.

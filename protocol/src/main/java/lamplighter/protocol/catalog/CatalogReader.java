@@ -17,6 +17,8 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.calls.Fanout;
 import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.calls.ReplaceableRead;
+import lamplighter.protocol.calls.RetriedReads;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,13 +70,27 @@ public final class CatalogReader {
         return Fanout.each(
                         refs,
                         atOnce,
-                        ref -> Futures.object(context, ref.key())
+                        ref -> fetch(ref)
                                 .thenCompose(this::oneAtATime)
                                 .thenAccept(stored -> stored.ifPresentOrElse(
                                         found -> pages.accept(Page.decode(ref, found.body())), () -> missing.add(ref))))
                 .thenCompose(_ -> missing.isEmpty()
                         ? completedFuture(Optional.empty())
                         : head().thenApply(later -> Optional.of(checkReplaced(missing, later))));
+    }
+
+    private CompletableFuture<Optional<GetResult.Found>> fetch(PageRef ref) {
+        var page = new CompletableFuture<GetResult>();
+        var _ = new ReplaceableRead(
+                        context,
+                        CatalogHead.KEY,
+                        body -> Json.decode(body, CatalogHead.class)
+                                .filter(head -> ref.equals(head.page(ref.number())))
+                                .isPresent(),
+                        page::complete)
+                .start(reply -> RetriedReads.get(context, ref.key(), null, reply));
+        return page.thenApply(
+                result -> result instanceof GetResult.Found found ? Optional.of(found) : Optional.empty());
     }
 
     /** Pages arrive in bursts. Decoding each in a task of its own lets timers and replies through between them. */

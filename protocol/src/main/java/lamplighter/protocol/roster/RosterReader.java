@@ -2,6 +2,7 @@ package lamplighter.protocol.roster;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -9,6 +10,7 @@ import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.bucket.GetResult;
+import lamplighter.protocol.calls.ReplaceableRead;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.time.LocalTick;
@@ -82,23 +84,29 @@ final class RosterReader {
      * @param movedOn runs if it is gone and the head no longer names it
      */
     void snapshot(RosterHead.Snapshot snapshot, Consumer<Roster> read, Consumer<String> damaged, Runnable movedOn) {
-        call = get(snapshot.key(), null, result -> {
-            Optional<Roster> base = result instanceof GetResult.Found stored
-                    ? context.decoder().decode(stored.body(), Roster.class)
-                    : Optional.empty();
-            if (base.isPresent() && base.get().epoch() == snapshot.epoch()) {
-                context.report(Event.SNAPSHOT_READ, "read the roster's snapshot of epoch " + snapshot.epoch());
-                read.accept(base.get());
-                return;
-            }
-            head(null, again -> {
-                if (again instanceof Read now && snapshot.equals(now.head().snapshot())) {
-                    damaged.accept("the roster's snapshot " + snapshot.key() + " is missing or corrupt");
-                } else {
-                    movedOn.run();
-                }
-            });
-        });
+        Predicate<byte[]> namesIt = body -> context.decoder()
+                .decode(body, RosterHead.class)
+                .filter(head -> snapshot.equals(head.snapshot()))
+                .isPresent();
+        call = new ReplaceableRead(context, RosterHead.KEY, namesIt, result -> {
+                    Optional<Roster> base = result instanceof GetResult.Found stored
+                            ? context.decoder().decode(stored.body(), Roster.class)
+                            : Optional.empty();
+                    if (base.isPresent() && base.get().epoch() == snapshot.epoch()) {
+                        context.report(Event.SNAPSHOT_READ, "read the roster's snapshot of epoch " + snapshot.epoch());
+                        read.accept(base.get());
+                        return;
+                    }
+                    head(null, again -> {
+                        if (again instanceof Read now
+                                && snapshot.equals(now.head().snapshot())) {
+                            damaged.accept("the roster's snapshot " + snapshot.key() + " is missing or corrupt");
+                        } else {
+                            movedOn.run();
+                        }
+                    });
+                })
+                .start(reply -> get(snapshot.key(), null, reply));
     }
 
     private Scheduler.Timer get(String key, @Nullable ETag tag, Consumer<GetResult> reply) {
