@@ -17,9 +17,11 @@ resumed, became a warden, and rewrote the roster without them.
 **Fix.** Wardens keep the beat of an old box that was sealed without a drain, until its name returns or the operator says `--force`. Older wardens delete such
 beats, so a departure by silence whose name has not returned holds the format back too.
 
-**What is left.** The roster remembers 256 departures. A box that fell silent while the wardens were still old, and stays away through 256 more, is forgotten. So is one that was evicted, or
-fenced by `recover`, while it was paused.
+A box that was evicted, or fenced by `recover`, while it was paused got past that at first. An eviction now counts as such a departure, and `recover` seals an old release's beat so that wardens keep it.
 
-**Tests.** `FormatUpgradeTest.anOldBoxThatFellSilentMayComeBackAtAnyTime` and `soMayOneWhoseBeatAnOlderWardenHasDeleted`.
+**What is left.** If an older warden deletes the beat, only the roster remembers the box, until 256 more departures or a `recover`. Nothing that this release writes can help, since it need not have run yet.
+`operator.KnownGapsTest` shows that, and is expected to fail.
+
+**Tests.** `FormatUpgradeTest.anOldBoxThatFellSilentMayComeBackAtAnyTime`, and the three whose names start with `soMayOne`.
 
 **Cost.** A bucket of format 1 that has lost a box for good needs `cluster upgrade --force` once. `status` says so.

@@ -197,7 +197,9 @@ public record Beat(
     /** The box is known to have stopped. An eviction stays the cause, whoever seals it. */
     public Beat sealed(String write, String cause, boolean crashed) {
         boolean evicted = state == BoxState.EVICTED;
-        return ended(BoxState.SEALED, new Verdict(write, evicted ? cause() : cause, crashed && !evicted, null), null);
+        // An eviction is no crash, but an old release may only be paused: see mayReturnOnOldRelease.
+        boolean counts = evicted ? Cluster.isOldRelease(profile.version()) : crashed;
+        return ended(BoxState.SEALED, new Verdict(write, evicted ? cause() : cause, counts, null), null);
     }
 
     /** Sealed on time, though nothing proves that the box has stopped riding on that term. */

@@ -20,7 +20,7 @@ import lamplighter.protocol.roster.Roster;
  */
 final class OldOutsiders {
     /** How every release's wardens word a seal that the box had no part in. */
-    private static final Pattern SILENCE = Pattern.compile("silent for|heard nothing");
+    private static final Pattern SILENCE = Pattern.compile("silent for|heard nothing|evicted by");
 
     private OldOutsiders() {}
 

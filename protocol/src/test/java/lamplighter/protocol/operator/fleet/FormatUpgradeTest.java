@@ -73,6 +73,29 @@ class FormatUpgradeTest {
     }
 
     @Test
+    void soMayOneThatARecoveryFenced() {
+        cluster.startBoxesOf("0.3.0", "a");
+        cluster.startBoxes("b");
+        cluster.powerOff("a");
+        cluster.recover();
+
+        world.runFor(Duration.ofMinutes(5));
+
+        assertThat(ifReady().oldBoxes()).containsExactly("a");
+    }
+
+    @Test
+    void soMayOneThatWasEvictedWhileTheWardensWereOld() {
+        cluster.startBoxesOf("0.3.0", "a");
+        cluster.startBoxes("b");
+        cluster.powerOff("a");
+        world.await(Draining.evict(cluster.context, "a", Duration.ofMinutes(1), Progress.NONE));
+        world.erase(Beat.key("a"));
+
+        assertThat(ifReady().oldBoxes()).containsExactly("a");
+    }
+
+    @Test
     void soMayOneWhoseBeatAnOlderWardenHasDeleted() {
         cluster.startBoxesOf("0.3.0", "a");
         cluster.startBoxes("b");
