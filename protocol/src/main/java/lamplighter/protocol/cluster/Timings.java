@@ -111,6 +111,11 @@ public record Timings(Settings settings, int boxes) {
         return Spans.times(span, 1 + 2.2 * CLOCK_RATE_ERROR);
     }
 
+    /** How long a node must wait by its own clock, for that span to have truly passed. */
+    public static Duration waitFor(Duration span) {
+        return Spans.times(span, 1 + 1.1 * CLOCK_RATE_ERROR);
+    }
+
     /** How often a box reads the roster unprompted. */
     public Duration rosterPoll() {
         return pollWithin(BUDGET_SHARE_OF_POLLS);

@@ -115,14 +115,14 @@ record BeatAge(ETag tag, StoreTime stamped, StoreTime storeNow, LocalTick since,
         return since.orEarlier(now.minus(byTheStore()).plus(StoreTime.WOBBLE));
     }
 
-    /** When the lease will have been watched to its end. */
+    /** When the lease will have been watched to its end, even if our clock is fast. */
     LocalTick watchEnds(Duration stated) {
-        return since.plus(leaseFor(stated));
+        return since.plus(Timings.waitFor(leaseFor(stated)));
     }
 
     /** When it will be over for a node that can date this version. */
     LocalTick seemsOver(Duration stated, LocalTick now) {
-        return (order == Order.FORWARD ? seemsSince(now) : since).plus(leaseFor(stated));
+        return (order == Order.FORWARD ? seemsSince(now) : since).plus(Timings.waitFor(leaseFor(stated)));
     }
 
     /** Stamps come in whole seconds, so the store's clock cannot speak to a lease's fraction of one. The watch covers it. */

@@ -101,7 +101,7 @@ public final class Witness {
             }
             Promise known = promises.get(request.term());
             Promise promise = known == null ? new Promise() : known;
-            promise.lease = Duration.ofMillis(request.leaseMillis());
+            promise.lease = Timings.waitFor(Duration.ofMillis(request.leaseMillis()));
             promise.made = context.now();
             promise.serial = request.serial();
             promise.beat = request.beat();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.roster.ProgressMark;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
@@ -23,12 +24,17 @@ class SealRuleTest {
 
     @Test
     void aBeatIsSealedOnceBothClocksHaveSeenItsLeaseOut() {
-        assertThat(decide(SEEN.at(stamp(1008)), 8)).isEqualTo(new SealRule.Seal(LEASE, false, null));
+        assertThat(decide(SEEN.at(stamp(1008)), 8.045)).isEqualTo(new SealRule.Seal(LEASE, false, null));
     }
 
     @Test
     void aStepForwardOfTheStoresClockShortensNoWatch() {
-        assertThat(decide(SEEN.at(stamp(1600)), 7.9)).isEqualTo(new SealRule.Wait(at(8)));
+        assertThat(decide(SEEN.at(stamp(1600)), 7.9)).isEqualTo(new SealRule.Wait(watched(0, 8)));
+    }
+
+    @Test
+    void aClockThatIsHalfAPercentFastShortensNoWatch() {
+        assertThat(decide(SEEN.at(stamp(1008)), 8 * 1.005)).isInstanceOf(SealRule.Wait.class);
     }
 
     @Test
@@ -40,7 +46,7 @@ class SealRuleTest {
     void aStepBackOfTheStoresClockPutsNothingOff() {
         BeatAge age = SEEN.at(stamp(1004)).at(stamp(404)).at(stamp(408));
 
-        assertThat(decide(age, 8)).isInstanceOf(SealRule.Seal.class);
+        assertThat(decide(age, 8.045)).isInstanceOf(SealRule.Seal.class);
     }
 
     @Test
@@ -48,8 +54,10 @@ class SealRuleTest {
         var evidence =
                 new SealRule.Evidence(SEEN.at(stamp(1007)), seconds(7.4), AMPLE, AMPLE, null, LocalTick.LONG_AGO);
 
-        assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(7.3))).isEqualTo(new SealRule.Wait(at(7.4)));
-        assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(7.4))).isInstanceOf(SealRule.Seal.class);
+        assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, at(7.3)))
+                .isEqualTo(new SealRule.Wait(watched(0, 7.4)));
+        assertThat(SealRule.decide(evidence, GRACE, Duration.ZERO, watched(0, 7.4)))
+                .isInstanceOf(SealRule.Seal.class);
     }
 
     @ParameterizedTest
@@ -76,7 +84,7 @@ class SealRuleTest {
     void aBackupLeavesTheFirstWardenTimeToAct() {
         var evidence = new SealRule.Evidence(SEEN.at(stamp(1008)), LEASE, AMPLE, AMPLE, null, LocalTick.LONG_AGO);
 
-        assertThat(SealRule.decide(evidence, GRACE, seconds(0.5), at(8))).isEqualTo(new SealRule.Wait(at(8.5)));
+        assertThat(SealRule.decide(evidence, GRACE, seconds(0.5), at(8))).isEqualTo(new SealRule.Wait(watched(0.5, 8)));
     }
 
     @Test
@@ -85,8 +93,8 @@ class SealRuleTest {
         var seen = new ProgressMark.Seen(new ProgressMark(stamp(1005), List.of()), at(6), stamp(1006), at(5));
         BeatAge listed = BeatAge.first(TAG, stamp(1000), stamp(1009), at(9));
 
-        assertThat(decide(listed, 9)).isEqualTo(new SealRule.Wait(at(17)));
-        assertThat(decide(listed.continuing(BeatAge.handedOn(written, seen)), 9))
+        assertThat(decide(listed, 9)).isEqualTo(new SealRule.Wait(watched(9, 8)));
+        assertThat(decide(listed.continuing(BeatAge.handedOn(written, seen)), 9.045))
                 .isInstanceOf(SealRule.Seal.class);
     }
 
@@ -96,7 +104,7 @@ class SealRuleTest {
                 BeatAge.first(new ETag("old"), stamp(900), stamp(1001), at(1)).after(SEEN, at(1));
         BeatAge proof = BeatAge.first(new ETag("old"), stamp(900), stamp(1001), at(-100));
 
-        assertThat(decide(old.continuing(proof), 10)).isEqualTo(new SealRule.Wait(at(21)));
+        assertThat(decide(old.continuing(proof), 10)).isEqualTo(new SealRule.Wait(watched(1, 20)));
     }
 
     private static SealRule.Decision decide(BeatAge age, double now) {
@@ -113,6 +121,10 @@ class SealRuleTest {
 
     private static LocalTick at(double seconds) {
         return new LocalTick(seconds(seconds).toNanos());
+    }
+
+    private static LocalTick watched(double from, double lease) {
+        return at(from).plus(Timings.waitFor(seconds(lease)));
     }
 
     private static StoreTime stamp(long seconds) {

@@ -8,7 +8,6 @@ import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.link.ToBox;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.simulator.fleet.SimulatedFleet;
-import lamplighter.simulator.kernel.MachineClock;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +58,7 @@ final class BeatingBoxLives extends Checker {
                         >= Math.min(2, term.edges().size());
         long lease = withdrawn ? life.shortestLease() : last.lease().toNanos();
         long age = now() - life.lastBeatAt();
-        if (writer != life.agent().machine().uplink() && age < lease * (1 - MachineClock.MAX_DRIFT)) {
+        if (writer != life.agent().machine().uplink() && age < lease) {
             throw broken("%s sealed %s only %s s after a beat that stated a lease of %s s"
                     .formatted(writer, life, seconds(age), seconds(lease)));
         }
