@@ -87,16 +87,19 @@ def listens(port: int) -> bool:
     return False
 
 
-def lower_session(pid: int) -> None:
-    """Linux may share the CPU by session, and a new one starts at full priority. Busy apps would delay `freeze`."""
-    while True:
-        try:
-            with open(f"/proc/{pid}/autogroup", "wb", buffering=0) as session:
-                if session.write(str(os.nice(0)).encode()):
-                    return
-        except OSError:
-            return  # This kernel does not, or the app has exited.
-        time.sleep(POLL_S)  # Ordinary users may change ten sessions a second.
+def lower_session(pid: int) -> bool:
+    """Linux may share the CPU by session, and a new one starts at full priority, where a busy app would delay the box.
+
+    Returns False if it must be tried again: ordinary users may change ten sessions a second.
+    """
+    try:
+        nice = os.getpriority(os.PRIO_PROCESS, pid)
+        if nice <= 0 or os.getsid(pid) == os.getsid(0) or not read(pid, "autogroup").endswith(b" nice 0\n"):
+            return True
+        with open(f"/proc/{pid}/autogroup", "wb", buffering=0) as session:
+            return bool(session.write(str(nice).encode()))
+    except OSError:
+        return True  # This kernel does not, or the app has exited.
 
 
 def start() -> None:
@@ -112,7 +115,8 @@ def start() -> None:
         resource.setrlimit(RLIMIT_LOCKS, (mark_for(name), mark_for(name)))
         app = subprocess.Popen([program], stdout=sys.stderr, start_new_session=True)
         record.write(str(app.pid))
-    lower_session(app.pid)
+    while not lower_session(app.pid):
+        time.sleep(POLL_S)
     port = int(os.environ["PORT"])
     while app.poll() is None:
         with socket.socket() as probe:
@@ -155,10 +159,14 @@ def kill() -> None:
 
 
 def list_apps() -> None:
-    """An app runs for as long as any of its processes does."""
+    """An app runs for as long as any of its processes does. The box asks often, so new sessions are lowered here."""
     apps = {mark_for(app): app for app in (os.listdir(records()) if os.path.exists(records()) else [])}
-    for mark in set(processes(set(apps)).values()):
+    running = processes(set(apps))
+    for mark in set(running.values()):
         print(apps[mark])
+    for pid in running:
+        if not lower_session(pid):
+            break
 
 
 def main() -> None:

@@ -11,7 +11,18 @@ So did the guard of commands, the agent and the dead man's switch as they starte
 **Fix.** `SessionNice` tries every 4 ms until the value holds, for the guard and the switch. The agent tries for 2 s, and otherwise lowers its apps instead.
 A driver's guard that lacks the capability asks in advance, when a third is left of the time from the last renewal to the freeze: 2 s with the default lease.
 
-**Test.** `DriverIT.sessionsGetTheirRanksThoughTheKernelRefusesAtFirst`, `GuardedAppsTest.runnerHearsThatAFreezeIsNearOnlyWhileTheRenewalIsLate`.
+That was not enough. With root setting a session's value every 10 ms, the guard never got a turn, and 32 of 100 apps ran twice. So while its raise is pending, the guard checks each second that a round of apps has been frozen.
+If not, it sets off the dead man's switch, whose session was raised when the first app started. The last app then stopped after 2.8 and 3.1 s.
+
+| other option | why not |
+|---|---|
+| Keep the session raised | Starts share it, as do the apps of some drivers, and would outrank the agent. |
+| A real-time policy for freezes | It would keep the agent from hearing the guard's answers. Not tried. |
+| Demand `CAP_SYS_ADMIN` | It is nearly root. |
+
+Elsewhere: the example driver lowered only an app's first session. Its `list` lowers the others.
+
+**Test.** `DriverIT.aFreezeThatIsLateForWantOfPriorityIsLeftToTheSwitch`, `DriverIT.sessionsThatAnAppBeginsAreLoweredByTheExampleDriver`, `DriverIT.sessionsGetTheirRanksThoughTheKernelRefusesAtFirst`, `GuardedAppsTest.runnerHearsThatAFreezeIsNearOnlyWhileTheRenewalIsLate`.
 The case passed twice in two runs: the last app stopped after 2.4 and 2.8 s, and the first successor ran after 8.7 s.
 
-**Cost.** On such a box, starts that are under way outrank the agent while a renewal is that late. Not measured.
+**Cost.** On such a box, starts that are under way outrank the agent while a renewal is that late. Not measured. A box whose switch is set off loses its apps and exits, though the outage might have ended.

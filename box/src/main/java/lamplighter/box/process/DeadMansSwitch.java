@@ -185,6 +185,20 @@ final class DeadMansSwitch {
         }
     }
 
+    /** Sets a driver's switch off, as if the guard had died. It begins by killing the guard. */
+    void trip() {
+        if (shell != null) {
+            BufferedWriter input = shell.outputWriter();
+            writer.execute(() -> {
+                try {
+                    input.close();
+                } catch (IOException dead) {
+                    // The guard's own calls go on.
+                }
+            });
+        }
+    }
+
     void disarm() {
         if (shell != null) {
             shell.toHandle().destroyForcibly();

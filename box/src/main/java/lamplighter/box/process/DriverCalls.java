@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import lamplighter.box.process.DriverRun.Verb;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Scheduler.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,16 @@ final class DriverCalls {
     private final Set<DriverRun> runs = new LinkedHashSet<>();
     private final SessionNice session;
     private final boolean raiseMayWait = SessionNice.takesTurns();
+    private final Runnable starved;
+    private Timer paceCheck = Timer.NONE;
     private boolean freezeNear;
     private boolean frozen;
     private boolean raised;
     private boolean proceeding;
 
-    DriverCalls(Scheduler scheduler) {
+    /** @param starved told if a freeze falls behind while the kernel keeps the guard from outranking the apps */
+    DriverCalls(Scheduler scheduler, Runnable starved) {
+        this.starved = starved;
         this.scheduler = scheduler;
         session = SessionNice.own(scheduler);
     }
@@ -53,10 +58,28 @@ final class DriverCalls {
     void setFrozen(boolean isFrozen) {
         frozen = isFrozen;
         rankSession();
+        paceCheck.cancel();
         if (frozen) {
             runs.forEach(DriverRun::boxFroze);
+            checkPace(notFrozen());
         }
         proceed();
+    }
+
+    /** Until the session is raised, each round must be seen to end in its time. */
+    private void checkPace(long allowed) {
+        if (!session.isWaiting() || notFrozen() == 0) {
+            return;
+        }
+        if (notFrozen() > allowed) {
+            starved.run();
+        } else {
+            paceCheck = scheduler.after(FreezeTiming.CALL_LIMIT, () -> checkPace(allowed - FreezeTiming.ROUND));
+        }
+    }
+
+    private long notFrozen() {
+        return runs.stream().filter(DriverRun::mayRun).count();
     }
 
     /** Call it whenever a call may have fallen due, or ended. */

@@ -97,6 +97,11 @@ final class DriverRun {
         return freezeFailed;
     }
 
+    /** Whether no freeze is known to hold it. */
+    boolean mayRun() {
+        return !frozen || freezeFailed || inFlight == Verb.FREEZE;
+    }
+
     void start(Consumer<String> started) {
         inFlight = Verb.START;
         LocalTick deadline = box.scheduler().now().plus(box.settings().startTimeout());

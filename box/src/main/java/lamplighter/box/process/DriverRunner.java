@@ -40,9 +40,17 @@ final class DriverRunner implements Runner {
         this.listener = listener;
         var driver = new Driver(settings.program(), settings.appNice(), scheduler);
         listings = new DriverListings(driver, settings, scheduler);
-        calls = new DriverCalls(scheduler);
+        calls = new DriverCalls(scheduler, this::leaveFreezeToSwitch);
         shared = new DriverRun.Shared(settings, driver, listings, calls, scheduler);
         lastResort = DeadMansSwitch.ofDriver(settings);
+    }
+
+    /** The switch's session was raised long ago. The box loses its apps and exits, which is better than two copies. */
+    private void leaveFreezeToSwitch() {
+        LOG.log(
+                WARNING,
+                "the freeze is late, and other programs change sessions' nice values too often for the guard to raise its own. So its apps are killed");
+        lastResort.trip();
     }
 
     @Override

@@ -28,6 +28,7 @@ final class SessionNice {
     private final long leader;
     private final Scheduler scheduler;
     private Timer retry = Timer.NONE;
+    private boolean waiting;
 
     /** What came of one try. */
     enum Result {
@@ -50,9 +51,15 @@ final class SessionNice {
     void set(int nice) {
         retry.cancel();
         Result result = leader == ProcessHandle.current().pid() ? tryOwn(nice) : tryChilds(nice);
-        if (result == Result.TRY_AGAIN) {
+        waiting = result == Result.TRY_AGAIN;
+        if (waiting) {
             retry = scheduler.after(RETRY, () -> set(nice));
         }
+    }
+
+    /** Whether the last value that was asked for is still being tried. */
+    boolean isWaiting() {
+        return waiting;
     }
 
     /** Gives up after about 2 s. */

@@ -280,7 +280,9 @@ class DriverIT {
     void sessionsGetTheirRanksThoughTheKernelRefusesAtFirst() throws Exception {
         assumeSessionsCanBeRaised();
         cluster.ok("cluster", "set", "lease=4s");
-        Daemon box = startBox(List.of("setpriv", "--bounding-set=-sys_admin"), "touch $1.began");
+        Daemon box = startBox(
+                List.of("setpriv", "--bounding-set=-sys_admin"),
+                "touch $1.began; case $1 in freeze | thaw) exit; esac");
         cluster.awaitSettled(1);
         await().atMost(PATIENCE)
                 .until(() -> edge.admin("/v1/hostnames/shop.test").statusCode() == 200);
@@ -295,6 +297,47 @@ class DriverIT {
 
         whileOthersSetSessions(() -> cluster.store().signal("CONT"), "thaw.began");
         awaitSessionNice(guardOf(box).pid(), 0);
+    }
+
+    @Test
+    void aFreezeThatIsLateForWantOfPriorityIsLeftToTheSwitch() throws Exception {
+        assumeSessionsCanBeRaised();
+        cluster.ok("cluster", "set", "lease=4s");
+        // As among many busy apps, only a call from a raised session gets anything done.
+        Daemon box = startBox(List.of("setpriv", "--bounding-set=-sys_admin"), """
+                [ -e busy ] && ! grep -q 'nice -20' /proc/self/autogroup && exec sleep 20
+                [ "$1" = freeze ] && touch raised
+                """);
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+        long lastResort = switchOf(box);
+        awaitSessionNice(lastResort, -20);
+        Path busy = Files.createFile(dir.resolve("busy"));
+
+        whileOthersSetSessions(() -> cluster.store().signal("STOP"), "raised");
+
+        Files.delete(busy);
+        cluster.store().signal("CONT");
+        box.terminate();
+        Probe.awaitGone(List.of(app, lastResort));
+    }
+
+    @Test
+    void sessionsThatAnAppBeginsAreLoweredByTheExampleDriver() throws IOException {
+        assumeTrue(Files.exists(Path.of("/proc/self/autogroup")), "this kernel does not schedule by session");
+        Path app = Files.writeString(dir.resolve("app"), """
+                #!/bin/sh
+                setsid sh -c 'echo $$ >worker; exec sleep 600' &
+                until [ -s worker ]; do sleep 0.1; done
+                exec ./counter.py
+                """);
+        Files.setPosixFilePermissions(app, PosixFilePermissions.fromString("rwx------"));
+        Daemon box = startBox("DRIVER_PROGRAM='" + app + "'");
+        edge.served("shop.test");
+
+        Path session = Path.of("/proc", Files.readString(dir.resolve("worker")).strip(), "autogroup");
+        await().atMost(PATIENCE).until(() -> !Files.readString(session).endsWith(" nice 0\n"));
+        assertThat(box.terminate()).isZero();
     }
 
     @Test
@@ -320,7 +363,7 @@ class DriverIT {
 
     /** Root sets a session's nice value so often that nobody else gets a turn, until the driver has made that file. */
     private void whileOthersSetSessions(Runnable action, String file) throws Exception {
-        String script = "while echo 0 >/proc/self/autogroup; do echo; sleep 0.01; done";
+        String script = "while echo -20 >/proc/self/autogroup; do echo; sleep 0.01; done";
         Process other = new ProcessBuilder("setsid", "/bin/sh", "-c", script).start();
         try {
             var _ = other.getInputStream().read();
