@@ -17,7 +17,7 @@ import lamplighter.e2e.tools.Tools;
  * @param authority the certificate that clients must trust
  */
 record Terminator(Daemon daemon, Path authority) implements AutoCloseable {
-    static Terminator caddy(Path dir, Daemon edge) throws IOException {
+    static Terminator caddy(Path dir, String edge, String admin) throws IOException {
         String listen = Launcher.freeAddress();
         Path config = recipe(
                 "Caddyfile",
@@ -28,23 +28,20 @@ record Terminator(Daemon daemon, Path authority) implements AutoCloseable {
                         "https_port 443",
                         "https_port " + port(listen),
                         "127.0.0.1:8080",
-                        edge.listen(),
+                        edge,
                         "127.0.0.1:9080",
-                        edge.admin()));
+                        admin));
         return new Terminator(
                 start(dir, listen, Tools.find("caddy"), "run", "--config", config.toString()),
                 dir.resolve("caddy/pki/authorities/local/root.crt"));
     }
 
-    static Terminator nginx(Path dir, Daemon edge) throws IOException, InterruptedException {
+    static Terminator nginx(Path dir, String edge) throws IOException, InterruptedException {
         String listen = Launcher.freeAddress();
         Path site = recipe(
                 "nginx.conf",
                 dir,
-                Map.of(
-                        "listen 443", "listen " + listen,
-                        "127.0.0.1:8080", edge.listen(),
-                        "/etc/lamplighter", dir.toString()));
+                Map.of("listen 443", "listen " + listen, "127.0.0.1:8080", edge, "/etc/lamplighter", dir.toString()));
         Path config = Files.writeString(dir.resolve("main.conf"), """
                 daemon off;
                 pid nginx.pid;
@@ -62,7 +59,7 @@ record Terminator(Daemon daemon, Path authority) implements AutoCloseable {
                 authority);
     }
 
-    static Terminator haproxy(Path dir, Daemon edge) throws IOException, InterruptedException {
+    static Terminator haproxy(Path dir, String edge, String admin) throws IOException, InterruptedException {
         String listen = Launcher.freeAddress();
         Path config = recipe(
                 "haproxy.cfg",
@@ -71,9 +68,9 @@ record Terminator(Daemon daemon, Path authority) implements AutoCloseable {
                         "bind :443",
                         "bind " + listen,
                         "127.0.0.1:8080",
-                        edge.listen(),
+                        edge,
                         "port 9080",
-                        "port " + port(edge.admin()),
+                        "port " + port(admin),
                         "/etc/lamplighter",
                         dir.toString()));
         Path authority = selfSign(dir);

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,7 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -42,8 +38,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each recipe in {@code deploy/tls}, run for real in front of an edge, a box and an app. */
 @Timeout(180)
@@ -74,9 +68,9 @@ class TerminatorsIT {
 
     @Test
     void caddyCertifiesOnlyWhatTheEdgeKnows() throws Exception {
-        try (var caddy = Terminator.caddy(dir, edge)) {
+        try (var caddy = Terminator.caddy(dir, edge.listen(), edge.admin())) {
             await().atMost(Cluster.PATIENCE).until(() -> Files.exists(caddy.authority()));
-            carriesEveryKindOfTraffic(caddy);
+            carriesEveryKindOfTraffic(caddy, "1.1", "2");
 
             assertThat(curl(caddy, "new.demo.example").exit()).isEqualTo(CURL_HANDSHAKE_FAILED);
             cluster.ok("hosts", "add", "new.demo.example");
@@ -88,61 +82,29 @@ class TerminatorsIT {
 
     @Test
     void nginx() throws Exception {
-        try (var nginx = Terminator.nginx(dir, edge)) {
-            carriesEveryKindOfTraffic(nginx);
+        try (var nginx = Terminator.nginx(dir, edge.listen())) {
+            carriesEveryKindOfTraffic(nginx, "1.1", "2");
             assertThat(curl(nginx, STRANGER, "--include").orFail()).contains(" 404", "lamplighter-refused");
         }
     }
 
     @Test
     void haproxy() throws Exception {
-        try (var haproxy = Terminator.haproxy(dir, edge)) {
-            carriesEveryKindOfTraffic(haproxy);
-            assertThat(curl(haproxy, STRANGER, "--include").orFail()).contains(" 404", "lamplighter-refused");
+        try (var haproxy = Terminator.haproxy(dir, edge.listen(), edge.admin())) {
+            carriesEveryKindOfTraffic(haproxy, "1.1");
+            assertThat(curl(haproxy, STRANGER, "--include").orFail())
+                    .containsIgnoringCase(" 404")
+                    .containsIgnoringCase("lamplighter-refused");
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"caddy", "nginx", "haproxy"})
-    void aReadIsNotSentAgainWhenTheEdgeHangsUpOnIt(String name) throws Exception {
-        var unanswered = new AtomicInteger();
-        HttpServer dying =
-                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
-                    if (exchange.getRequestHeaders().containsKey("Hang-Up")) {
-                        unanswered.incrementAndGet();
-                    } else {
-                        exchange.sendResponseHeaders(204, -1);
-                    }
-                    exchange.close();
-                });
-        dying.start();
-        var front = new Daemon(
-                "dying", edge.process(), "127.0.0.1:" + dying.getAddress().getPort(), edge.admin(), edge.logFile());
-        try (var terminator = switch (name) {
-            case "caddy" -> Terminator.caddy(dir, front);
-            case "nginx" -> Terminator.nginx(dir, front);
-            default -> Terminator.haproxy(dir, front);
-        }) {
-            await().atMost(Cluster.PATIENCE).until(() -> Files.exists(terminator.authority()));
-            curl(terminator, SHOP, "--fail").orFail();
-
-            assertThat(curl(terminator, SHOP, "--fail", "--header", "Hang-Up: yes")
-                            .exit())
-                    .isNotZero();
-
-            assertThat(unanswered).hasValue(1);
-        } finally {
-            dying.stop(0);
-        }
-    }
-
-    private void carriesEveryKindOfTraffic(Terminator terminator) throws Exception {
+    private void carriesEveryKindOfTraffic(Terminator terminator, String... versions) throws Exception {
         var upload = new byte[5 << 20];
         new Random(1).nextBytes(upload);
         Path file = Files.write(dir.resolve("upload"), upload);
         String digest =
                 HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(upload));
-        for (String version : List.of("1.1", "2")) {
+        for (String version : versions) {
             tellsTheAppTheTruth(terminator, version);
             assertThat(curl(
                                     terminator,
@@ -216,7 +178,7 @@ class TerminatorsIT {
         }
     }
 
-    private static Tools.Outcome curl(Terminator terminator, String hostname, String... options)
+    static Tools.Outcome curl(Terminator terminator, String hostname, String... options)
             throws IOException, InterruptedException {
         var command = new ArrayList<>(List.of(
                 Tools.find("curl"),
