@@ -18,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.box.Memory;
-import lamplighter.protocol.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
 
 /** A box's {@link Memory}, in its data folder. A thread of its own writes the latest, so a bad disk stops nothing else. */
@@ -56,9 +55,8 @@ final class MemoryFile implements Memory {
     }
 
     @Override
-    public Optional<RosterHead.Position> recallElsewhere() {
-        return last.filter(stored -> !stored.bucket().equals(bucket))
-                .map(stored -> stored.seen().roster());
+    public Optional<Seen> recallElsewhere() {
+        return last.filter(stored -> !stored.bucket().equals(bucket)).map(Stored::seen);
     }
 
     private Optional<Stored> read() {

@@ -83,6 +83,23 @@ class DamageIT {
     }
 
     @Test
+    void aBoxNoticesThatAReplicaAtAnotherAddressIsBehind() throws IOException {
+        Path replica = Files.createDirectory(dir.resolve("replica"));
+        Files.move(backUp(), replica.resolve(cluster.storeDisk().getFileName()));
+        edge.increment(SHOP);
+        edge.kill();
+        assertThat(box.terminate()).isZero();
+        Files.move(dir.resolve("a"), replica.resolve("a"));
+
+        try (Cluster moved = Cluster.start(replica)) {
+            moved.box("a");
+
+            await().atMost(Cluster.PATIENCE)
+                    .until(() -> moved.run("status").out().contains("HALTED"));
+        }
+    }
+
+    @Test
     void theStoreComesBackWithAnOldDisk() throws IOException {
         Path backup = backUp();
         long backedUp = generation(edge.served(SHOP));
@@ -179,7 +196,8 @@ class DamageIT {
                                 .firstValue("Lamplighter-Refused")
                                 .orElse("")
                                 .contains("damage"));
-        assertThat(edge.log()).contains("lamplighter recover");
+        await().atMost(Cluster.PATIENCE) // Another thread writes the log.
+                .untilAsserted(() -> assertThat(edge.log()).contains("lamplighter recover"));
     }
 
     private void assertServedAbove(long generation, int count) {

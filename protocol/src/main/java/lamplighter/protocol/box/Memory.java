@@ -35,8 +35,8 @@ public interface Memory {
     /** What was last kept before this agent started, if the bucket had the same address then. */
     Optional<Seen> recall();
 
-    /** Where the roster stood, if it had another. That may have been a copy, which says nothing about this bucket. */
-    default Optional<RosterHead.Position> recallElsewhere() {
+    /** The same if it had another. That may have been a copy with a history of its own. */
+    default Optional<Seen> recallElsewhere() {
         return Optional.empty();
     }
 

@@ -29,7 +29,7 @@ final class MemoryKeeper {
             bindings.putAll(seen.bindings());
             follower.remember(seen.roster(), seen.damage());
         });
-        memory.recallElsewhere().ifPresent(follower::rememberElsewhere);
+        memory.recallElsewhere().ifPresent(seen -> follower.rememberElsewhere(seen.roster()));
     }
 
     Map<Integer, SeenBinding> bindings() {
@@ -50,6 +50,11 @@ final class MemoryKeeper {
         if (position != null
                 && (position.floor() != head.floor() || !position.cluster().equals(head.cluster()))) {
             bindings.clear(); // A recovery has accepted whatever the bucket held.
+        }
+        if (position == null) {
+            memory.recallElsewhere()
+                    .filter(seen -> head.surelyFollows(seen.roster()))
+                    .ifPresent(seen -> bindings.putAll(seen.bindings()));
         }
         position = head.position();
     }

@@ -70,7 +70,10 @@ public final class RosterFollower {
         rememberedReport = found;
     }
 
-    /** As above, of a bucket at another address. Either may be the copy, so the node keeps out, and halts nobody. */
+    /**
+     * As above, of a bucket at another address. One that is simply behind it is halted. Where their histories part, either
+     * may be the copy, so the node keeps out, and halts nobody.
+     */
     public void rememberElsewhere(RosterHead.Position position) {
         elsewhere = position;
     }
@@ -277,7 +280,7 @@ public final class RosterFollower {
 
     /** What it remembers is at odds with this roster, and is no proof against it. */
     private @Nullable String objectionToJoining(RosterHead first) {
-        boolean otherAddress = elsewhere != null && evidence(elsewhere, first) != null;
+        boolean otherAddress = elsewhere != null && evidence(elsewhere, first) != null && !isBehind(elsewhere, first);
         boolean otherCluster = remembered != null
                 && !remembered.cluster().equals(first.cluster())
                 && remembered.floor() > first.floor();
@@ -341,7 +344,12 @@ public final class RosterFollower {
         if (rememberedReport != null && rememberedReport.concerns(first)) {
             return rememberedReport;
         }
-        return remembered == null ? null : evidence(remembered, first);
+        RosterHead.Position before = elsewhere != null && isBehind(elsewhere, first) ? elsewhere : remembered;
+        return before == null ? null : evidence(before, first);
+    }
+
+    private static boolean isBehind(RosterHead.Position before, RosterHead first) {
+        return first.floor() == before.floor() && first.revision() < before.revision();
     }
 
     private static @Nullable DamageReport evidence(RosterHead.Position before, RosterHead first) {

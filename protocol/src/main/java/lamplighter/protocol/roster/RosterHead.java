@@ -167,6 +167,11 @@ public record RosterHead(
                         || writes.get(writes.size() - 1 - (int) ahead).equals(earlier.write));
     }
 
+    /** Whether this is that version, or names it among its last writes. */
+    public boolean surelyFollows(Position earlier) {
+        return writes.contains(earlier.write);
+    }
+
     public Position position() {
         return new Position(cluster, floor, revision, writes.getLast(), epoch, timeOf(epoch));
     }

@@ -60,6 +60,13 @@ public final class BoxMachine extends Machine {
     /** Empties its {@code --data}. */
     public void wipe() {
         memory.kept = null;
+        memory.keptElsewhere = null;
+    }
+
+    /** From its next start, it takes the bucket for one at another address. */
+    public void changeBucketAddress() {
+        memory.keptElsewhere = memory.kept;
+        memory.kept = null;
     }
 
     /** What the health command says from now on. */
@@ -99,6 +106,7 @@ public final class BoxMachine extends Machine {
 
     static final class DataFolder implements Memory {
         private @Nullable Seen kept;
+        private @Nullable Seen keptElsewhere;
 
         @Override
         public Optional<Seen> recall() {
@@ -106,7 +114,13 @@ public final class BoxMachine extends Machine {
         }
 
         @Override
+        public Optional<Seen> recallElsewhere() {
+            return Optional.ofNullable(keptElsewhere);
+        }
+
+        @Override
         public void keep(Seen seen) {
+            keptElsewhere = null;
             kept = seen;
         }
     }

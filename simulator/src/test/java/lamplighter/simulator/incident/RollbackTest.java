@@ -140,8 +140,9 @@ class RollbackTest extends Incident {
         assertThat(shop().generation()).isGreaterThan(generation);
     }
 
-    @Test
-    void aRestartedBoxRemembersItsBindings() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestartedBoxRemembersItsBindings(boolean atAnotherAddress) {
         BoxMachine owner = owner();
         allBut(owner).forEach(BoxMachine::powerOff);
         StoredObject earlier = fleet.store().table().peek(Binding.key(shop().slot()));
@@ -150,6 +151,9 @@ class RollbackTest extends Incident {
         owner.powerOff();
 
         fleet.store().table().putBack(Binding.key(shop().slot()), earlier);
+        if (atAnotherAddress) {
+            owner.changeBucketAddress();
+        }
         owner.start();
         runFor(40);
 
