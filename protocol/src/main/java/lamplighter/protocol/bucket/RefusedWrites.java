@@ -17,6 +17,7 @@ public final class RefusedWrites {
 
     private static final int MIXED_RUNS = 3;
     private static final int VERDICTS_AFTER_A_MIX = 12;
+    private static final int LONG_RUN = 20;
 
     private static final Duration READS_WELL_FOR = Duration.ofSeconds(5);
 
@@ -25,6 +26,9 @@ public final class RefusedWrites {
 
     /** One bit for each of the latest 32 writes, set if it failed. */
     private int outcomes;
+
+    /** How many writes those bits have taken in. */
+    private long known;
 
     private boolean mixed;
     private int failures;
@@ -42,13 +46,16 @@ public final class RefusedWrites {
         firstFailure = failures++ == 0 ? now : firstFailure;
         likely |= failures >= FAILURES && !now.isBefore(firstFailure.plus(LONGEST_BURST));
         outcomes = outcomes << 1 | 1;
+        known++;
         int runs = Integer.bitCount(outcomes & ~(outcomes << 1));
         mixed |= likely && Integer.bitCount(outcomes) >= MIXED_FAILURES && runs >= MIXED_RUNS;
     }
 
     public void answered(LocalTick now) {
         outcomes <<= 1;
-        if (++verdicts >= (mixed ? VERDICTS_AFTER_A_MIX : VERDICTS_IN_A_ROW)) {
+        known++;
+        verdicts++;
+        if (mixed ? mostLand() : verdicts >= VERDICTS_IN_A_ROW) {
             end(now);
         }
     }
@@ -69,7 +76,7 @@ public final class RefusedWrites {
      * @return whether they do
      */
     public boolean demandVerdicts(LocalTick now) {
-        if (verdicts < VERDICTS_AFTER_A_MIX && readFailedAt.plus(READS_WELL_FOR).isBefore(now)) {
+        if (!mostLand() && readFailedAt.plus(READS_WELL_FOR).isBefore(now)) {
             likely = true;
             mixed = true;
         }
@@ -90,8 +97,15 @@ public final class RefusedWrites {
         failedReads = answered ? 0 : failedReads + 1;
         if (failedReads > 1) {
             outcomes = 0;
+            known = 0;
             end(now);
         }
+    }
+
+    /** The two signs are about equally unlikely by luck. A bucket that fails every tenth write never gives the first. */
+    private boolean mostLand() {
+        return verdicts >= VERDICTS_AFTER_A_MIX
+                || (known >= LONG_RUN && Integer.bitCount(outcomes & ((1 << LONG_RUN) - 1)) <= LONG_RUN / 10);
     }
 
     private void end(LocalTick now) {

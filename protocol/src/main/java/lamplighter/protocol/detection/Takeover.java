@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.placement.Wardens;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Takeover {
     /** A throttle shows that a crowd is alive. Boxes from this rank on then leave the work to the others. */
     private static final int MOST_UNDER_A_THROTTLE = 32;
+
+    /** On a slow bucket they also wait this much longer while they remember a crowd, and only for the mark. */
+    private static final Duration IN_A_CROWD = Duration.ofSeconds(10);
 
     /** Under a throttle, a box that is not in the roster assumes that this many others are not either. */
     private static final int UNKNOWN_CROWD = 3000;
@@ -57,6 +61,10 @@ public final class Takeover {
         return wardens().stream().anyMatch(this::isSelf);
     }
 
+    public boolean hasIncarnation() {
+        return !incarnation.get().isEmpty();
+    }
+
     /** Whether the last read of the roster showed that this box must step in. */
     public boolean isDue() {
         boolean crowdedOut =
@@ -69,8 +77,13 @@ public final class Takeover {
     /** When this box steps in, unless the roster has moved on by then. */
     public LocalTick at() {
         LocalTick seal = sealDue();
-        return (seal == null ? markDue() : markDue().orEarlier(seal))
-                .plus(timings().takeoverDelay(rank()));
+        int rank = rank();
+        Duration delay = timings().takeoverDelay(rank);
+        if (rank >= MOST_UNDER_A_THROTTLE && isCrowded()) {
+            // Seals are late because they are many, and each box that steps in makes them later.
+            return markDue().plus(delay).plus(IN_A_CROWD);
+        }
+        return (seal == null ? markDue() : markDue().orEarlier(seal)).plus(delay);
     }
 
     /** When the mark should have been renewed. An empty roster has no warden to wait for. */
@@ -133,6 +146,13 @@ public final class Takeover {
 
     static long scoreOf(String box) {
         return Hashes.mix(Hashes.of(box));
+    }
+
+    /** In a large fleet each box makes few calls, so most have met no throttle in the last few seconds. */
+    private boolean isCrowded() {
+        BucketHealth health = context.bucketHealth();
+        return health.isSlow()
+                && (health.throttling(context.now()) || !context.elapsed(crowdSeenAt, IN_A_CROWD.multipliedBy(2)));
     }
 
     private List<Member> wardens() {

@@ -87,6 +87,12 @@ final class WardenLoop {
         return writer.wroteTheMark();
     }
 
+    /** It seals nobody until several writes have landed, and an agent that waits for its name has no beat to write. */
+    private boolean mustProbeWrites() {
+        return !takeover.hasIncarnation()
+                && context.bucketHealth().refusedWrites().areLikely();
+    }
+
     private void list() {
         LocalTick began = context.now();
         if (context.elapsed(follower.readAt(), Timings.BACKUPS_LISTING)) {
@@ -117,8 +123,8 @@ final class WardenLoop {
         LocalTick markDue =
                 actingRank() == 0 ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD) : takeover.markDue();
         // A warden that can no longer list knows of no progress.
-        boolean renewMark =
-                context.elapsed(markDue, timings.takeoverDelay(rank)) && !context.elapsed(listedAt, Timings.MARK_LATE);
+        boolean renewMark = (context.elapsed(markDue, timings.takeoverDelay(rank)) || mustProbeWrites())
+                && !context.elapsed(listedAt, Timings.MARK_LATE);
         writer.review(actingRank(), renewMark);
     }
 }
