@@ -34,6 +34,9 @@ public final class Router implements Routing {
     /** A released slot that nobody has claimed for this long is an orphan. */
     private static final Duration HANDOVER = Duration.ofSeconds(8);
 
+    /** Anybody can make names up, so all that the catalog lacks wait on the share of one app. */
+    private static final HeldRequests.Account UNKNOWN_NAMES = new HeldRequests.Account("", "unknown names");
+
     private final Context context;
     private final RosterFollower follower;
     private final CatalogFollower catalog;
@@ -73,7 +76,7 @@ public final class Router implements Routing {
         return decide(hostname, true);
     }
 
-    /** As {@link #route}, but no heir is told that the slot is wanted, and an owner that is only suspected is still named. */
+    /** As {@link #route}, but no heir is told that the slot is wanted, an owner that is only suspected is still named, and no unknown name waits. */
     public Decision peek(String hostname) {
         return decide(hostname, false);
     }
@@ -96,10 +99,15 @@ public final class Router implements Routing {
             return new Decision.Hold(Refusal.STARTING);
         }
         Row row = catalog.lookup(hostname);
-        // No box's word can show that the bucket is away for whoever adds hostnames, so only a read proves a name
-        // unknown.
-        if (staleness.level() == Staleness.Level.OUTDATED || (row == null && !fresh)) {
+        Staleness.Level stale = staleness.level();
+        if (stale == Staleness.Level.OUTDATED) {
             return new Decision.Refuse(Refusal.STALE_CATALOG);
+        } else if (row == null && !fresh) {
+            // No box's word can show that the bucket is away for whoever adds hostnames, so only a read proves a name
+            // unknown. A request waits for one, unless this edge is cut off.
+            return wanted && stale == Staleness.Level.CURRENT
+                    ? new Decision.Hold(Refusal.STALE_CATALOG)
+                    : new Decision.Refuse(Refusal.STALE_CATALOG);
         } else if (row == null) {
             return new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME);
         } else if (!row.isLive()) {
@@ -141,7 +149,7 @@ public final class Router implements Routing {
     public HeldRequests.Account account(String hostname, Refusal reason) {
         Row row = catalog.lookup(hostname);
         if (row == null) {
-            return new HeldRequests.Account(null, null);
+            return reason == Refusal.STALE_CATALOG ? UNKNOWN_NAMES : new HeldRequests.Account(null, null);
         }
         Routes.Route route = routes.get(row.slot());
         boolean forBucket = reason == Refusal.BUCKET_AWAY || (reason == Refusal.LEASE_LAPSED && isBucketAway());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -112,12 +113,13 @@ class EdgeWithoutBucketTest extends Incident {
         complete(fleet.operator().add(List.of(new Assignment(ADDED, null)), false));
 
         runFor(3);
-        assertThat(ask(ADDED)).isEqualTo(STALE);
+        var early = send(ADDED);
         runFor(20);
-        assertThat(ask(ADDED)).isEqualTo(STALE);
+        var late = send(ADDED);
         assertThat(edge().isReady()).isEqualTo(ready);
 
         runFor(60);
+        assertThat(List.of(early, late)).allMatch(answer -> STALE.equals(answer.getNow(null)));
         assertThat(edge().isReady()).isTrue();
         assertThat(ask(ADDED)).isInstanceOf(Answer.Served.class);
     }
@@ -128,12 +130,39 @@ class EdgeWithoutBucketTest extends Incident {
         edge().pause(seconds(10));
         complete(fleet.operator().add(List.of(new Assignment(ADDED, null)), false));
 
-        assertThat(ask(ADDED)).isEqualTo(STALE);
+        assertThat(ask(ADDED)).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void aRequestForAnUnknownNameWaitsOutAShortOutage() {
+        open(3, 2);
+        fleet.store().goAway(seconds(5), true);
+        runFor(4);
+
+        assertThat(ask(ADDED)).isEqualTo(new Answer.Refused(Refusal.UNKNOWN_HOSTNAME));
+    }
+
+    @Test
+    void aFloodOfUnknownNamesInAnOutageLeavesRoomForKnownOnes() {
+        open(3, 1);
+        fleet.store().goAway(seconds(20), true);
+        runFor(12);
+        var flood = IntStream.range(0, 20_000)
+                .mapToObj(n -> send("unknown-" + n + ".example"))
+                .toList();
+        runFor(1);
+
+        assertThat(flood.getLast()).isCompletedWithValue(new Answer.Refused(Refusal.OVERLOADED));
+        assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
     private Answer ask(String hostname) {
+        return await(send(hostname));
+    }
+
+    private CompletableFuture<Answer> send(String hostname) {
         var answer = new CompletableFuture<Answer>();
         edge().request(hostname, false, answer::complete);
-        return await(answer);
+        return answer;
     }
 }
