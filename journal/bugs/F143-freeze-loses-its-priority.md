@@ -13,6 +13,7 @@ A driver's guard that lacks the capability asks in advance, when a third is left
 
 That was not enough. With root setting a session's value every 10 ms, the guard never got a turn, and 32 of 100 apps ran twice. So while its raise is pending, the guard checks each second that a round of apps has been frozen.
 If not, it sets off the dead man's switch, whose session was raised when the first app started. The last app then stopped after 2.8 and 3.1 s.
+At first a `freeze` that failed at once counted as late too, so one broken app could cost the whole box, as an independent reading found. `DriverIT.aFreezeThatFailsPromptlyIsNotLeftToTheSwitch` holds that.
 
 | other option | why not |
 |---|---|

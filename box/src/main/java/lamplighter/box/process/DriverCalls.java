@@ -61,25 +61,25 @@ final class DriverCalls {
         paceCheck.cancel();
         if (frozen) {
             runs.forEach(DriverRun::boxFroze);
-            checkPace(notFrozen());
+            checkPace(awaitingFreeze());
         }
         proceed();
     }
 
     /** Until the session is raised, each round must be seen to end in its time. */
     private void checkPace(long allowed) {
-        if (!session.isWaiting() || notFrozen() == 0) {
+        if (!session.isWaiting() || awaitingFreeze() == 0) {
             return;
         }
-        if (notFrozen() > allowed) {
+        if (awaitingFreeze() > allowed) {
             starved.run();
         } else {
             paceCheck = scheduler.after(FreezeTiming.CALL_LIMIT, () -> checkPace(allowed - FreezeTiming.ROUND));
         }
     }
 
-    private long notFrozen() {
-        return runs.stream().filter(DriverRun::mayRun).count();
+    private long awaitingFreeze() {
+        return runs.stream().filter(DriverRun::awaitsFreeze).count();
     }
 
     /** Call it whenever a call may have fallen due, or ended. */

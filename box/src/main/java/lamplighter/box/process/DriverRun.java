@@ -64,6 +64,7 @@ final class DriverRun {
     private boolean frozen;
 
     private boolean freezeFailed;
+    private boolean freezeWasPrompt;
     private boolean confirming;
     private boolean confirmed;
     private LocalTick mayAppearUntil = LocalTick.LONG_AGO;
@@ -97,9 +98,9 @@ final class DriverRun {
         return freezeFailed;
     }
 
-    /** Whether no freeze is known to hold it. */
-    boolean mayRun() {
-        return !frozen || freezeFailed || inFlight == Verb.FREEZE;
+    /** Whether it has yet to get a {@code freeze} that ends in its time. One that fails promptly was not starved. */
+    boolean awaitsFreeze() {
+        return !freezeWasPrompt;
     }
 
     void start(Consumer<String> started) {
@@ -166,9 +167,14 @@ final class DriverRun {
         inFlight = verb;
         switch (verb) {
             case START -> throw new IllegalArgumentException("a start is never due");
-            case FREEZE -> box.driver().tell("freeze", environment, FreezeTiming.CALL_LIMIT, then(this::froze));
+            case FREEZE -> {
+                LocalTick limit = box.scheduler().now().plus(FreezeTiming.CALL_LIMIT);
+                box.driver()
+                        .tell("freeze", environment, FreezeTiming.CALL_LIMIT, then(outcome -> froze(outcome, limit)));
+            }
             case THAW -> {
                 frozen = false;
+                freezeWasPrompt = false;
                 box.driver().tell("thaw", environment, FreezeTiming.CALL_LIMIT, then(this::killIfFailed));
             }
             case KILL -> box.driver().tell("kill", environment, KILL_TIMEOUT, then(_ -> confirm()));
@@ -193,9 +199,10 @@ final class DriverRun {
         };
     }
 
-    private void froze(Outcome outcome) {
+    private void froze(Outcome outcome, LocalTick limit) {
         frozen = true;
         freezeFailed = outcome instanceof Failed;
+        freezeWasPrompt = !freezeFailed || box.scheduler().now().isBefore(limit);
         if (!confirming) { // An app that has stopped cannot be frozen.
             killIfFailed(outcome);
         }

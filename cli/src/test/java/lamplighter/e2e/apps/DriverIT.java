@@ -323,6 +323,29 @@ class DriverIT {
     }
 
     @Test
+    void aFreezeThatFailsPromptlyIsNotLeftToTheSwitch() throws Exception {
+        assumeSessionsCanBeRaised();
+        cluster.ok("cluster", "set", "lease=4s");
+        // The sixth kill comes over 1.5 s after the first.
+        Daemon box = startBox(List.of("setpriv", "--bounding-set=-sys_admin"), """
+                [ -e broken ] && case $1 in
+                  freeze) exit 1 ;;
+                  list) echo shop.test; exit ;;
+                  kill) printf . >>kills; [ "$(cat kills)" = ...... ] && touch sixth; exit 1 ;;
+                esac
+                """);
+        edge.served("shop.test");
+        Path broken = Files.createFile(dir.resolve("broken"));
+
+        whileOthersSetSessions(() -> cluster.store().signal("STOP"), "sixth");
+
+        Files.delete(broken);
+        cluster.store().signal("CONT");
+        assertThat(box.log()).doesNotContain("the freeze is late");
+        edge.served("shop.test");
+    }
+
+    @Test
     void sessionsThatAnAppBeginsAreLoweredByTheExampleDriver() throws IOException {
         assumeTrue(Files.exists(Path.of("/proc/self/autogroup")), "this kernel does not schedule by session");
         Path app = Files.writeString(dir.resolve("app"), """
