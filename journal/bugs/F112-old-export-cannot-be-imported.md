@@ -10,7 +10,8 @@ that export is refused, with its line.
 **Fix.** Not fixed. Two promises meet: an export can be imported, and such a wildcard is refused. An empty catalog cannot tell
 that file from one that a person typed. The refusal loses nothing, and the file imports once the line is removed.
 
-**Tried and weighed.** A mark in the export could be typed as easily, and would change a format that scripts read.
+**Tried and weighed.** A mark in the export could be typed as easily, and would change a format that scripts read. Allowing it in the first change after a `recover` would depend
+on no addition coming first, and would not help a move to a new bucket.
 
 **Cost.** None.
 

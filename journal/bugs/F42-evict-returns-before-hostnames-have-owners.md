@@ -10,3 +10,6 @@ released it, so a repeated command waits for all of those. The first version did
 **Test.** `FleetReportsTest.evictAfterADrainThatTimedOutWaitsForTheNewOwners` fails on 0.4.0. The first case and its control pass.
 
 **Cost.** One read of each beat. The count of slots that moved leaves out those that moved before the command saw them.
+
+**Elsewhere.** An independent test of the operator's tools later saw `drain` exit 0 for a box that had restarted, while the hostnames of its earlier, unconfirmed life were dark. It waits for those too:
+`RideOutTest.aDrainWaitsForTheHostnamesOfTheBoxsEarlierLife`.

@@ -11,7 +11,8 @@
 
 **What is left.** A box that had not yet read the last version before the lock still waits, which is likelier in a large fleet, where polls are rare. And two such deaths in a row
 can still pass the 45 s: every box learns of a death from the roster, and no client can read or write it while MinIO holds the lock. One trial with two deaths gave 30.4 s, with five failed commits;
-the locks probably overlapped. This MinIO is refused by default ([F22](F22-minio-skips-a-condition.md)); whether later ones lock so is not known.
+the locks probably overlapped. This MinIO is refused by default ([F22](F22-minio-skips-a-condition.md)); whether later ones lock so is not known, and conda-forge has none.
+The simulator's `KnownGapsTest` shows the locked roster, and is expected to fail.
 
 **Test.** `RosterCheckTest`.
 

@@ -148,6 +148,19 @@ class KnownGapsTest extends Incident {
         demand(serves(owner()), "reads are served through an outage");
     }
 
+    /** As MinIO does when two wardens in turn die while they write it. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F62-minio-lock-stalls-every-commit.md", withExceptions = Gap.class)
+    void aDeathIsKnownInTimeThoughTheStoreLocksTheRosterTwiceForThirtySeconds() {
+        open(6, 0);
+        for (String call : List.of("get roster", "put roster")) {
+            fleet.boxes().forEach(box -> box.uplink().delayRequests(call, seconds(60), seconds(60)));
+        }
+        bystanders().getFirst().powerOff();
+
+        demand(within(45, () -> history.roster().members().size() == 5), "a death is known within 45 s");
+    }
+
     /** A tenth of 3,000 boxes, of their slots, and of their budget. */
     @Test
     @ExpectedToFail(value = "journal/bugs/K34-commits-at-3000-boxes.md", withExceptions = Gap.class)

@@ -199,6 +199,24 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void aDrainWaitsForTheHostnamesOfTheBoxsEarlierLife() {
+        BoxMachine box = openRiding();
+        box.powerOff();
+        fleet.edges().forEach(Machine::powerOff);
+        runUntilShopLeaves(box);
+        fleet.edges().forEach(Machine::start);
+        box.start();
+        runFor(30);
+
+        var drain = fleet.operator().drain(box.name());
+        runFor(40);
+        assertThat(drain.isOver()).isFalse();
+
+        complete(fleet.operator().confirmDown(List.of(box.name())));
+        complete(drain);
+    }
+
+    @Test
     void aBoxThatDiesWithItsWitnessesNeedsTheOperatorsWordHoweverOftenItsSlotMoves() {
         BoxMachine box = openRiding();
 

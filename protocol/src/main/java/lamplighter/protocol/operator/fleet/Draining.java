@@ -199,7 +199,8 @@ public final class Draining {
      */
     private CompletableFuture<Boolean> holdsNothing(Roster roster) {
         Member member = roster.named(box);
-        if (member == null) {
+        // An earlier life counts too: its hostnames stay dark until it is confirmed to be off.
+        if (member == null || isUnconfirmed(roster)) {
             return completedFuture(!isUnconfirmed(roster));
         }
         return new Beats(session).read(box).thenApply(stored -> {

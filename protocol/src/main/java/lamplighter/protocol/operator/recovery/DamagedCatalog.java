@@ -141,7 +141,8 @@ final class DamagedCatalog {
     List<String> losses() {
         if (head == null) {
             return List.of("the catalog's head and its copy were lost, and with them the latest changes to hostnames:"
-                    + " import your list again, with its app column, and check for removed hostnames that are back");
+                    + " import your list again, with its app column, and check for removed hostnames that are back."
+                    + " If you had set slots or budget, set them again first");
         }
         if (!lacksRows()) {
             return newest.values().stream().anyMatch(row -> row.version() > head.version())
