@@ -16,11 +16,13 @@
 | A lease of over 20 s | Every deadline rests on that limit, and wardens of 0.4.0 do too. |
 | No allowance for a round of thaws unless one is under way | It gains a second, out of the slack that keeps two copies apart. |
 | Aim at 0.1 s after the freeze begins, as for commands | Tried: the simulator's beats came up to 0.13 s too late. |
+| A period that just fits, and 0.5 s at least | Tried: it passed on the test's seed by luck. Another reader's runs failed 8 seeds of 24 with four rounds, whenever the last copy was slow. The period leaves 0.5 s of slack, and may fall to 0.2 s. |
 
 **What is left.** With `witness=on`, a box with over four rounds of apps does not serve through 14 s, and no period can help: 14 s and its 6 s or more to freeze exceed the longest lease.
 Holding such a box to four rounds would keep the 14 s. But it would then refuse, at all times, apps that it serves today: 192 at most for 500. That is worse than a pause in a rare outage.
+Four rounds have only 0.3 s of slack: on 24 seeds of 40 outages each, one seed had a beat that came 33 ms late. Six other sizes passed all 24.
 In a fleet of 600, the budget holds the period to 1.3 s, which leaves a box with four rounds 13.2 s.
 
 **Tests.** The simulator's `SlowFreezeTest`, in which `norWithFiveRoundsOfApps` is expected to fail.
 
-**Cost.** By arithmetic: a driver's box fails over up to 0.65 s later. A full one beats every 2.5 s for 4.2 s, and one with witnesses and four rounds every 0.5 s.
+**Cost.** By arithmetic: a driver's box fails over up to 0.65 s later. It beats every second for 1.5 s with one round of apps, every 2 s for 4.2 s when full, and every 0.2 s with witnesses and four rounds.

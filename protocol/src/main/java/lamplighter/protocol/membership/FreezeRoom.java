@@ -21,7 +21,10 @@ public record FreezeRoom(Timings timings, Duration wanted, Duration lead) {
 
     private static final Duration OUTAGE = Duration.ofSeconds(5);
     private static final Duration WITNESSED_OUTAGE = Duration.ofSeconds(14);
-    private static final Duration SHORTEST_PERIOD = Duration.ofMillis(500);
+    private static final Duration SHORTEST_PERIOD = Duration.ofMillis(200);
+
+    /** Room for more than one copy of a beat after the outage, since any one may be slow. */
+    private static final Duration SLACK = Duration.ofMillis(500);
 
     /** What a whole fleet of such boxes may spend on beating more often, of a budget that moves need too. */
     private static final double BUDGET_SHARE = 0.15;
@@ -55,8 +58,8 @@ public record FreezeRoom(Timings timings, Duration wanted, Duration lead) {
         boolean outlastsWitnessed = settings.witness()
                 && !throttling
                 && left.minus(WITNESSED_OUTAGE).compareTo(SHORTEST_PERIOD) >= 0;
-        Duration needed =
-                Spans.times(left.minus(outlastsWitnessed ? WITNESSED_OUTAGE : OUTAGE), 1 - BeatWriter.PERIOD_JITTER);
+        Duration needed = Spans.times(
+                left.minus(outlastsWitnessed ? WITNESSED_OUTAGE : OUTAGE).minus(SLACK), 1 - BeatWriter.PERIOD_JITTER);
         return Spans.min(usual, Spans.max(affordable, needed));
     }
 
