@@ -10,4 +10,7 @@
 
 **Test.** `aMoveWhileEveryWriteOfABindingIsThrottledEndsNoBox` in `OneSidedOutageTest`. In the tester's script, 598 of 598 reads pass.
 
+**F166.** "Any throttled write" was too wide. An independent test of this fix throttled one beat every ten seconds, and F64 was back: the slot was still dark after 100 s. Only a throttled write of a binding counts now.
+`UnwritableBindingsTest.itDoesSoThoughABeatIsThrottledNowAndThen` fails without that.
+
 **Cost.** If something throttles one box's writes of bindings alone, the slot that it is handing over stays dark until that ends, or the box is evicted.

@@ -12,4 +12,4 @@
 
 **Test.** `TerminatorsIT.nginx` fails without the fix.
 
-**Cost.** A deployed copy of the recipe must be replaced, and only once its edge is upgraded.
+**Cost.** A deployed copy of the recipe must be replaced. The first version no longer blanked the common names, and an independent test forged `X-Real-IP` through it to an edge of 0.4.0; those lines are back.

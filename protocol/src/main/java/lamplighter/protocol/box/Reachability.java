@@ -65,7 +65,7 @@ final class Reachability {
             troubledAt = context.now();
         }
         // A store throttles a prefix for everyone, so no heir could claim the slots that this box gave up.
-        troubledAt = troubledAt.orLater(context.bucketHealth().writeThrottledAt());
+        troubledAt = troubledAt.orLater(context.bucketHealth().bindingThrottledAt());
         return context.elapsed(troubledAt.orLater(runningSince).orLater(beats.steadySince()), LONGEST_RELEASE)
                 && holdings.cannotReleaseFor(LONGEST_RELEASE);
     }

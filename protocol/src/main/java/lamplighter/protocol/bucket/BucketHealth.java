@@ -47,6 +47,7 @@ public final class BucketHealth {
     private double lastingThrottledShare;
     private LocalTick throttledAt = LocalTick.LONG_AGO;
     private LocalTick writeThrottledAt = LocalTick.LONG_AGO;
+    private LocalTick bindingThrottledAt = LocalTick.LONG_AGO;
     private LocalTick readsChokedAt = LocalTick.LONG_AGO;
     private LocalTick spellBegan = LocalTick.LONG_AGO;
     private LocalTick spellEnds = LocalTick.LONG_AGO;
@@ -241,7 +242,16 @@ public final class BucketHealth {
         return now.isBefore(throttledAt.plus(LATELY));
     }
 
-    /** When it last throttled any write, as it may do for one prefix alone. */
+    public void bindingThrottled(LocalTick now) {
+        bindingThrottledAt = now;
+    }
+
+    /** When it last throttled a claim, a commit or a release, as it may do for that prefix alone. */
+    public LocalTick bindingThrottledAt() {
+        return bindingThrottledAt;
+    }
+
+    /** When it last throttled any write. */
     public LocalTick writeThrottledAt() {
         return writeThrottledAt;
     }

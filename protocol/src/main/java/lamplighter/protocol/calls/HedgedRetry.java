@@ -128,6 +128,8 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
         context.bucketHealth().failed(access, failure, began, context.now());
         if (isLikeABeat()) {
             context.bucketHealth().refusedWrites().failed(context.now());
+        } else if (access == BucketHealth.Access.WRITE && failure.kind() == Failure.Kind.THROTTLED) {
+            context.bucketHealth().bindingThrottled(context.now());
         }
         inARow = failure.kind() == Failure.Kind.THROTTLED ? 0 : inARow + 1;
         if (inARow == 1) {

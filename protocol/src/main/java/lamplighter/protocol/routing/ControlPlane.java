@@ -61,6 +61,7 @@ public final class ControlPlane {
     private final Router router;
 
     private boolean started;
+    private @Nullable String halt;
     private boolean wasReady;
 
     public ControlPlane(Context context, EdgeProfile profile, Links links, Upstreams upstreams) {
@@ -193,6 +194,11 @@ public final class ControlPlane {
     }
 
     private void rosterChanged() {
+        String halted = roster().halt();
+        if (halted != null && halt == null && follower.report() == null) {
+            context.report(Event.BUCKET_UNUSABLE, "the fleet is halted: " + halted);
+        }
+        halt = halted;
         damageReporter.review();
         catalog.noteFloor(roster().floor());
         router.slotsOpen(roster().slots());

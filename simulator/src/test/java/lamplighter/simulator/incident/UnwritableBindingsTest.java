@@ -8,6 +8,7 @@ import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.store.Load;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,25 @@ class UnwritableBindingsTest extends Incident {
         assertThat(runUntilShopLeaves(stuck)).isLessThan(35);
         runFor(1);
         assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void itDoesSoThoughABeatIsThrottledNowAndThen() {
+        open(3, 1);
+        BoxMachine stuck = owner();
+        stuck.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
+        fleet.operator().drain(stuck.name());
+        runUntil(() -> !serves(stuck) && stuck.agent().apps().running().isEmpty());
+
+        for (int throttled = 0; throttled < 4; throttled++) {
+            while (count(Load.THROTTLED) == throttled) {
+                stuck.uplink().throttle("put beats/", seconds(0.001));
+                runFor(0.001);
+            }
+            runFor(10);
+        }
+
+        assertThat(owner()).isNotEqualTo(stuck);
     }
 
     @ParameterizedTest
