@@ -104,8 +104,8 @@ public final class Router implements Routing {
             return new Decision.Refuse(Refusal.STALE_CATALOG);
         } else if (row == null && !fresh) {
             // No box's word can show that the bucket is away for whoever adds hostnames, so only a read proves a name
-            // unknown. A request waits for one, unless this edge is cut off.
-            return wanted && stale == Staleness.Level.CURRENT
+            // unknown. A request waits for one, unless boxes show that the trouble is ours.
+            return wanted && stale != Staleness.Level.CUT_OFF
                     ? new Decision.Hold(Refusal.STALE_CATALOG)
                     : new Decision.Refuse(Refusal.STALE_CATALOG);
         } else if (row == null) {

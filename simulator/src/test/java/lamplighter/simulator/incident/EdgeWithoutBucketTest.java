@@ -133,6 +133,19 @@ class EdgeWithoutBucketTest extends Incident {
         assertThat(ask(ADDED)).isInstanceOf(Answer.Served.class);
     }
 
+    /** Its read seems to have hung, and no box to have spoken, so for a moment it takes itself to be isolated. */
+    @Test
+    void anEdgeThatWasPausedInTheMiddleOfAReadRefusesNoNameForThat() {
+        open(3, 2);
+        edge().uplink().cut(seconds(3));
+        edge().isolate(seconds(25));
+        runFor(2);
+        edge().pause(seconds(20));
+        runUntil(() -> !edge().isPaused());
+
+        assertThat(ask(ADDED)).isEqualTo(new Answer.Refused(Refusal.UNKNOWN_HOSTNAME));
+    }
+
     @Test
     void aRequestForAnUnknownNameWaitsOutAShortOutage() {
         open(3, 2);
