@@ -8,7 +8,18 @@
 
 **Tried.** Nothing for this drill. [F93](F93-large-commits-lapse-a-box.md) and F92 each take unbounded work off the thread that beats, but the drill has neither load, and was not run again.
 
-**Left to try.** Profile the agents' threads in that drill, with both releases.
+**Run again.** The same drill and seed, on 8 cores of a shared machine, once each: neither 0.3.0 nor 0.5.0 (c6ab040, before the fixes below and F55's second) sealed a healthy box. So the 81 were not reproduced.
+But the 600 protocol threads took about 1.45 cores before the fault, against 0.7 to 0.85 with 0.3.0. A quiet fleet of 200 in one process gave these shares of a core, in the last 15 s of one run each:
+
+| boxes of | protocol threads | link thread |
+|---|---|---|
+| 0.3.0 | 30% | under 3% |
+| 0.4.0 | 39% | 10% |
+| 0.5.0 (d49bb98) | 45% | 9% |
+| The same, with a roll call after 12 s of quiet and not 0.6 s | 42% | under 5% |
+
+So agents do need half as much CPU again as 0.3.0's, or more, and a machine that just carried those can starve these. The [roll call's](../reachability.md) pings explain about a third of it, and they are what finds a cut box
+in 3 s. The rest was not traced. No test shows this half, since the simulator gives work no cost in time.
 
 ## A box that kept being sealed was given slots again
 

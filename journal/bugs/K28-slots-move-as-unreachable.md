@@ -21,3 +21,5 @@ The first version left four of six cut boxes with their slots after 50 s: a box 
 **Tests.** `boxesThatAnswerLateAfterAnOutageKeepTheirSlots` and `aPoolThatIsCutOffIsEmptiedInTimeThoughOutagesKeepComing` in `PartialLossTest`.
 
 **Cost.** A box that really is cut off in that time hands its slots over after 30 to 50 s, and not 3, and an edge that is at fault turns unready as much later.
+
+**On real processes** the bug did not show with either release in [six runs of 600 boxes](../outage-drills.md) on 32 cores. The soak on 8 cores was not run again.
