@@ -6,12 +6,12 @@
 
 **Cause.** uvloop accepts one connection in each turn, as Node does, and only Node passes the probe.
 
-**Fix.** **Partly fixed.** uvicorn needs no probe: by its source (0.54), it raises an error when an app writes past a reply, and discards an unread body by itself. So a busy app whose reply says `Server: uvicorn` and promises
+**Fix.** **Partly fixed.** uvicorn needs no probe: by its source (0.54), it raises an error when an app writes past a reply, and discards an unread body by itself. So an app that [lags](F162-uvicorn-closes-kept-connections.md), and whose reply says `Server: uvicorn` and promises
 `Keep-Alive` has its connections reused, but not after a reply without a body or a 5xx. The script gets 200 for all of 3,154, at a median of 0.02 s.
 
 **What is open.** Any other server that accepts so slowly starves: `open-bugs/F146-unknown-server-that-accepts-slowly-starves.cjs`, expected to fail. A promise alone gave visitors each other's pages (F11).
 Learning a server's answer to the probe would show every probe to the app, and a request hidden in an unread body could imitate that answer.
 
-**Tests.** `ProbeTest.aBusyUvicornThatPromisesToKeepAConnectionNeedsNoProbe` and `butNotAfterAnErrorOrAReplyWithNoBodyOrNoPromise`.
+**Tests.** `ProbeTest.aLaggingUvicornThatPromisesToKeepAConnectionNeedsNoProbe` and `butItDoesAfterAnErrorOrAReplyWithNoBodyOrBehindAFront`.
 
 **Cost.** Such a uvicorn has the gap of F131, as it had in 0.4.0.

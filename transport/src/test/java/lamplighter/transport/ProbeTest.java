@@ -65,15 +65,19 @@ class ProbeTest {
 
     /** Has the app answer some requests while it accepts none, and returns the next one's connection once it is probed. */
     private RawClient probedConnection() throws Exception {
+        RawClient app = connectionOfALaggingApp().send(OK);
+        assertThat(app.read().line()).isEqualTo("OPTIONS * HTTP/1.1");
+        return app;
+    }
+
+    private RawClient connectionOfALaggingApp() throws Exception {
         Deque<RawClient> requests = manyRequests();
         for (int i = 0; i < 5; i++) {
             assertThat(requests.remove().send(OK).rest()).isEmpty();
             Thread.sleep(60);
         }
-        RawClient app = requests.remove().send(OK);
-        assertThat(app.read().line()).isEqualTo("OPTIONS * HTTP/1.1");
         assertThat(open(chain.accept()).read().line()).isEqualTo("OPTIONS * HTTP/1.1");
-        return app;
+        return requests.remove();
     }
 
     /** Lets the box read what the app has written. */
@@ -176,8 +180,8 @@ class ProbeTest {
     }
 
     @Test
-    void aBusyUvicornThatPromisesToKeepAConnectionNeedsNoProbe() throws Exception {
-        RawClient app = manyRequests().remove().send(OK.replace(KEPT, KEPT + "Server: uvicorn\n"));
+    void aLaggingUvicornThatPromisesToKeepAConnectionNeedsNoProbe() throws Exception {
+        RawClient app = connectionOfALaggingApp().send(OK.replace(KEPT, KEPT + "Server: uvicorn\n"));
         awaitBox();
 
         open(chain.client()).send(GET);
@@ -186,11 +190,29 @@ class ProbeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"500 Error\n" + KEPT, "304 Same\n" + KEPT, "200 OK\n"})
-    void butNotAfterAnErrorOrAReplyWithNoBodyOrNoPromise(String head) throws IOException {
-        RawClient app = manyRequests().remove().send("HTTP/1.1 " + head + "Server: uvicorn\nContent-Length: 0\n\n");
+    @ValueSource(strings = {"500 Error\n", "304 Same\n", "200 OK\nConnection: keep-alive\n"})
+    void butItDoesAfterAnErrorOrAReplyWithNoBodyOrBehindAFront(String head) throws Exception {
+        RawClient app =
+                connectionOfALaggingApp().send("HTTP/1.1 " + head + KEPT + "Server: uvicorn\nContent-Length: 0\n\n");
 
-        assertThat(app.rest()).isEmpty();
+        assertThat(app.read().line()).isEqualTo("OPTIONS * HTTP/1.1");
+    }
+
+    @Test
+    void withoutAPromiseItsConnectionIsClosed() throws Exception {
+        assertThat(connectionOfALaggingApp()
+                        .send(OK.replace(KEPT, "Server: uvicorn\n"))
+                        .rest())
+                .isEmpty();
+    }
+
+    @Test
+    void aUvicornThatAcceptsInTimeGetsNoSecondRequestOnAConnection() throws IOException {
+        assertThat(manyRequests()
+                        .remove()
+                        .send(OK.replace(KEPT, KEPT + "Server: uvicorn\n"))
+                        .rest())
+                .isEmpty();
     }
 
     @Test

@@ -78,10 +78,11 @@ public final class AppServer {
 
     /**
      * Whether a reply with a body needs no probe. uvicorn lets no app write past one, and reads the rest of a request
-     * by itself. After a 500 it closes unannounced.
+     * by itself. After a 500 it closes unannounced. A front on Node that passes its headers on adds {@code Connection}.
      */
     static boolean endsExactly(HttpResponse head) {
         return head.headers().getAll(SERVER).equals(List.of("uvicorn"))
+                && !head.headers().contains(CONNECTION)
                 && head.status().code() < 500;
     }
 }

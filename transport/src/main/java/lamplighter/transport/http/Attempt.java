@@ -336,7 +336,7 @@ final class Attempt {
         } else if (upstream.isBox()) {
             loop.acquirer().giveBack(connection);
         } else if (endsExactly) {
-            loop.acquirer().giveBackIfBusy(connection);
+            loop.acquirer().giveBackIfLagging(connection, exchange.host());
         } else {
             loop.acquirer().probeIfLagging(connection, exchange.host(), promise);
         }

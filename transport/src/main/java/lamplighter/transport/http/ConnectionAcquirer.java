@@ -104,31 +104,22 @@ final class ConnectionAcquirer {
         giveBack(outbound, System.nanoTime());
     }
 
-    /** For a connection that an app has promised to keep, and that surely holds nothing. A new one is safer all the same. */
-    void giveBackIfBusy(Outbound outbound) {
-        if (isBusy(outbound.upstream())) {
+    /** For a connection that an app has promised to keep, and that surely holds nothing. */
+    void giveBackIfLagging(Outbound outbound, String host) {
+        if (lags(outbound.upstream(), host)) {
             giveBack(outbound);
         } else {
             outbound.retire();
         }
     }
 
-    /**
-     * For any other that an app has promised to keep for that long. The app may still close it as a request arrives, so it is
-     * kept only while new ones are too slow for a busy app, and only if it passes a {@link Probe}.
-     */
+    /** For any other that an app has promised to keep for that long. It must also pass a {@link Probe}. */
     void probeIfLagging(Outbound outbound, String host, Duration promise) {
-        Upstream app = outbound.upstream();
-        AcceptLag lag = app.requireServer().acceptLag;
-        long sent = System.nanoTime();
-        boolean mayKeep = isBusy(app) && app.requireServer().mayBeNode();
-        if (mayKeep && app.check() == null && lag.replied(sent)) {
-            beginTrial(app, host);
-        }
-        if (!mayKeep || (app.check() == null && !lag.lagsAt(sent))) {
+        if (!outbound.upstream().requireServer().mayBeNode() || !lags(outbound.upstream(), host)) {
             outbound.retire();
             return;
         }
+        long sent = System.nanoTime();
         // The answer may take a long turn of the app's loop, and its idle time begins at some moment before that
         // arrives.
         Duration slack = Spans.min(promise.minus(AppServer.LEAST_PROMISE), PROBE_TIMEOUT);
@@ -140,8 +131,17 @@ final class ConnectionAcquirer {
                 .send(host);
     }
 
-    private boolean isBusy(Upstream app) {
-        return connections.getOrDefault(app, 0) >= BUSY_APP_CONNECTIONS;
+    /** After a reply. An app may close a kept connection as a request arrives, so it gets one only while new ones are too slow. */
+    private boolean lags(Upstream app, String host) {
+        if (connections.getOrDefault(app, 0) < BUSY_APP_CONNECTIONS) {
+            return false;
+        }
+        AcceptLag lag = app.requireServer().acceptLag;
+        long now = System.nanoTime();
+        if (app.check() == null && lag.replied(now)) {
+            beginTrial(app, host);
+        }
+        return app.check() != null || lag.lagsAt(now);
     }
 
     private void beginTrial(Upstream app, String host) {
