@@ -59,10 +59,15 @@ final class EmbeddedRun {
         killed.complete(null);
     }
 
-    /** Whether the app has called {@link System#exit}. That never returns, so the run can end only with the JVM. */
+    /**
+     * Whether the run waits for a call of {@link System#exit}, which never returns. One that has overstayed is taken to
+     * wait for any thread's, as for a job of its own.
+     */
     boolean isExiting() {
-        return threads.stream()
-                .flatMap(thread -> Stream.of(thread.getStackTrace()))
+        return Stream.concat(
+                        threads.stream().map(Thread::getStackTrace),
+                        overdue.isDone() ? Thread.getAllStackTraces().values().stream() : Stream.empty())
+                .flatMap(Stream::of)
                 .anyMatch(frame -> frame.getClassName().equals(Runtime.class.getName())
                         && frame.getMethodName().equals("exit"));
     }

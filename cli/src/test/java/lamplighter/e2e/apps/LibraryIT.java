@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compiles the library's example against the built jars, and runs it behind a real edge. */
 @Timeout(300)
@@ -91,16 +93,19 @@ class LibraryIT {
         }
     }
 
-    @Test
-    void anAppThatCallsExitIsServedElsewhereWithinAMinute() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"System.exit(1)", "java.util.concurrent.CompletableFuture.runAsync(() -> System.exit(1)).join()"
+            })
+    void anAppThatCallsExitIsServedElsewhereWithinAMinute(String handler) throws IOException {
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("cluster", "set", "rebalance=off");
             cluster.ok("hosts", "add", "shop.test");
             Daemon edge = cluster.edge("e");
             Process host = host(cluster, """
-                    var box = builder.start(app -> exchange -> System.exit(1));
+                    var box = builder.start(app -> exchange -> %s);
                     Runtime.getRuntime().addShutdownHook(new Thread(box::close));
-                    """);
+                    """.formatted(handler));
             try {
                 cluster.awaitSettled(1);
                 cluster.box("b");
