@@ -10,7 +10,7 @@ records, with the id, the slot and what its binding said at the app's last start
 | the machine's record, against the binding | the user |
 |---|---|
 | The name's last deletion is another | New |
-| The app is in another slot, as after `hosts collect` | New, unless a recovery came between, after which an import deals the slots anew |
+| The app is in another slot, as after `hosts collect` | New |
 | The list has lost entries that are newer than the record | New: it cannot be known. The list keeps 256 instead of 32, and says what it has lost (`PurgeHistory`). |
 | No record, and no deletion or one by an older release | That of the name, so no living app changes user at the upgrade |
 | No record, and a deletion by this release | New, since 0.4.0 may have run the deleted app here |
@@ -24,4 +24,4 @@ with the state needs a write before each first start, which an outage would bloc
 
 **Cost.** A binding grows by up to 224 more names, and a prepare step costs one read; neither was timed. An app that keeps a private folder under its bare name cannot start where a deleted namesake's is left.
 
-**Limits.** Evidence that the bucket loses is lost. And on a machine with no record, files from 0.4.0 still pass on if the name returns in another slot, or after 256 more deletions in its own.
+An independent test broke this fix wherever the bucket forgets the deletion: see [F161](F161-user-passes-on-when-the-bucket-forgets.md).

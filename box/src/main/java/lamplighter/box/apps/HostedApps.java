@@ -125,6 +125,13 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void deleted(AppLife next) {
+        if (guard != null) {
+            traffic.execute(() -> guard.retireUser(next));
+        }
+    }
+
+    @Override
     public void awaitQuiet(Tenure tenure, boolean urgent, Consumer<Boolean> quiet) {
         whileOpen(tenure, slotApps -> slotApps.awaitQuiet(urgent, unreachable, quiet));
     }

@@ -187,6 +187,13 @@ public final class GuardLink {
         return run.id();
     }
 
+    /** No later app of that name gets the user that it has had on this machine. */
+    public void retireUser(AppLife next) {
+        if (runner != null && runner.user() != null) {
+            runner.user().retire(next);
+        }
+    }
+
     public void stop(int run) {
         pipe.send(new ToGuard.Stop(run));
     }

@@ -1,6 +1,7 @@
 package lamplighter.box.process;
 
 import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An id is recorded before its first use, as a symbolic link to a key, which agents that share the folder cannot both
  * make. The search starts where the key points. The first app of a name has the name for its key, and so the id that it
- * had before there were records. A second link, one for each name and cluster, says which app of that name ran last.
+ * had before there were records. Two more links say which app of a name ran last: in its cluster, and in any.
  */
 record AppIds(Path folder, int first, int count) {
     private static final System.Logger LOG = System.getLogger("lamplighter.app");
@@ -28,43 +29,70 @@ record AppIds(Path folder, int first, int count) {
     /** Follows the name in any other key. No name has it. */
     private static final String APART = "@";
 
+    private static final int NO_ID = -1;
+
     /** @param isNew whether it has just been recorded, so that the folder must be synced before it is used */
     record Id(int value, boolean isNew) {}
 
+    /** @param id {@link #NO_ID} once the app has been deleted */
     record LastRun(int id, AppLife.Mark mark) {}
 
     Id of(AppLife life) throws IOException {
-        Path link = folder.resolve("last-" + hash(first + " " + life.cluster() + " " + life.app()));
-        LastRun last = lastRun(link, life.app());
+        LastRun last = lastRun(linkInCluster(life), life.app());
+        // A cluster that was made anew knows nothing of the past, and its apps are mostly those that were imported.
+        LastRun earlier = last != null ? last : lastRun(linkOfName(life), life.app());
+        boolean isSame = last != null ? life.continues(last.mark()) : !life.isSuccessor();
         int id;
-        if (last == null) {
-            id = claim(life.isSuccessor() ? successorsKey(life) : life.app());
-        } else if (life.continues(last.mark())) {
-            id = last.id();
+        if (isSame && earlier == null) {
+            id = claim(life.app());
+        } else if (isSame && earlier != null && earlier.id() != NO_ID) {
+            id = earlier.id();
         } else {
             id = claim(successorsKey(life));
-            if (life.app().equals(target(entry(last.id())))) {
-                // Or the name would lead back to it once the apps are imported into a new cluster.
-                replace(entry(last.id()), life.app() + APART + "deleted");
-            }
             LOG.log(
                     INFO,
-                    "app %s gets user %d: user %d may have been a deleted app's".formatted(life.app(), id, last.id()));
+                    "app %s gets a new user, %d: the last may have been a deleted app's".formatted(life.app(), id));
         }
         var next = new LastRun(id, life.mark());
         if (!next.equals(last)) {
-            replace(link, new String(Json.encode(next), UTF_8));
+            record(life, next);
         }
         return new Id(id, last == null || last.id() != id);
+    }
+
+    /** Notes a deletion at once, since a restore or a collection can take the bucket's record of it away. */
+    void retire(AppLife next) {
+        try {
+            LastRun last = lastRun(linkInCluster(next), next.app());
+            if (last == null || !next.continues(last.mark())) {
+                record(next, new LastRun(NO_ID, next.mark()));
+            }
+        } catch (IOException e) {
+            LOG.log(WARNING, "the deletion of app " + next.app() + " could not be recorded: " + e);
+        }
+    }
+
+    private void record(AppLife life, LastRun run) throws IOException {
+        String text = new String(Json.encode(run), UTF_8);
+        replace(linkOfName(life), text);
+        replace(linkInCluster(life), text);
+    }
+
+    private Path linkInCluster(AppLife life) {
+        return folder.resolve("last-" + hash(first + " " + life.cluster() + " " + life.app()));
+    }
+
+    private Path linkOfName(AppLife life) {
+        return folder.resolve("last-" + hash(first + " " + life.app()));
     }
 
     /** The same for every agent that sees this app first at the same time. */
     private static String successorsKey(AppLife life) {
         long version = life.deleted() > 0 ? life.deleted() : life.forgotten();
-        return life.app() + APART + life.cluster() + "-" + life.slot() + "-" + version;
+        return life.app() + APART + life.cluster() + "-" + life.floor() + "-" + life.slot() + "-" + version;
     }
 
-    /** Null too if its id has been freed since. */
+    /** An id that has been freed since counts as none. */
     private @Nullable LastRun lastRun(Path link, String app) throws IOException {
         String text = target(link);
         if (text == null) {
@@ -73,7 +101,8 @@ record AppIds(Path folder, int first, int count) {
         Optional<LastRun> read = Json.decode(text.getBytes(UTF_8), LastRun.class);
         LastRun last = read.orElseThrow(() -> new IOException(link + " is corrupt"));
         String key = target(entry(last.id()));
-        return key != null && (key + APART).startsWith(app + APART) && last.id() - first < count ? last : null;
+        boolean isHeld = key != null && (key + APART).startsWith(app + APART) && last.id() - first < count;
+        return isHeld ? last : new LastRun(NO_ID, last.mark());
     }
 
     private int claim(String key) throws IOException {

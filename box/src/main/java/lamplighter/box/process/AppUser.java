@@ -129,6 +129,13 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
         return line;
     }
 
+    /** As {@link AppIds#retire}. */
+    public void retire(AppLife next) {
+        if (kind != Kind.SHARED) {
+            new AppIds(Path.of(records), uid, count).retire(next);
+        }
+    }
+
     private List<String> commandLine(int id, String groups) {
         var line = new ArrayList<>(List.of("setpriv", groups, "--no-new-privs"));
         line.addAll(

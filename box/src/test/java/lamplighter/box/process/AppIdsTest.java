@@ -59,7 +59,7 @@ class AppIdsTest {
         assertThat(List.of(first, second, third)).doesNotHaveDuplicates();
         assertThat(ids.of(successor(9))).isEqualTo(new AppIds.Id(third, false));
         assertThat(ids.of(new AppLife("shop", "imported", 0, 1, 0, 0, 0, false)).value())
-                .isNotIn(first, second);
+                .isEqualTo(third);
     }
 
     @Test
@@ -79,6 +79,28 @@ class AppIdsTest {
         ids.of(life("shop2"));
 
         assertThatIOException().isThrownBy(() -> ids.of(life("shop")));
+    }
+
+    @Test
+    void aMachineThatSawADeletionRemembersItWhateverTheBucketForgets() throws IOException {
+        var restored = new AppLife("shop", "c", 7, 1, 0, 0, 0, false);
+        var collected = new AppLife("shop", "c", 0, 2, 0, 0, 0, false);
+        var imported = new AppLife("shop", "d", 7, 1, 0, 0, 0, false);
+        for (AppLife next : List.of(restored, collected, imported)) {
+            var ids = new AppIds(Files.createTempDirectory(records, ""), 100, 1 << 20);
+            ids.retire(successor(5));
+
+            assertThat(ids.of(next).value()).isNotEqualTo(onANewMachine(life("shop")));
+        }
+    }
+
+    @Test
+    void anAppInAnotherSlotIsAnotherAfterARecoveryToo() throws IOException {
+        var ids = new AppIds(records, 100, 1000);
+        int before = ids.of(life("shop")).value();
+
+        assertThat(ids.of(new AppLife("shop", "c", 7, 2, 0, 0, 0, false)).value())
+                .isNotEqualTo(before);
     }
 
     private int onANewMachine(AppLife life) throws IOException {

@@ -131,6 +131,23 @@ class AppUsersIT {
     }
 
     @Test
+    void soItDoesAfterACollectionOnAMachineThatHasNoRecordOfTheFirst() throws IOException {
+        Path users = dir.resolve("users");
+        Daemon box = cluster.box("a", probe.boxFlags("--app-user-dir=" + users));
+        int first = userOf(APPS.getFirst());
+        assertThat(box.terminate()).isZero();
+        Files.move(users, dir.resolve("as-before-an-upgrade"));
+        cluster.box("a", probe.boxFlags("--app-user-dir=" + users));
+        cluster.awaitSettled(1);
+
+        cluster.ok("apps", "delete", APPS.getFirst());
+        cluster.ok("hosts", "collect");
+        cluster.ok("hosts", "add", APPS.getFirst());
+
+        assertThat(userOf(APPS.getFirst())).isNotEqualTo(first);
+    }
+
+    @Test
     void aBoxThatOtherMachinesMayReachDoesNotRunAppsAsRootUnlessAsked() throws IOException {
         Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
 

@@ -31,7 +31,7 @@ public record AppLife(
     }
 
     /** What a machine keeps of it. */
-    public record Mark(long floor, int slot, long catalog, long deleted) {}
+    public record Mark(int slot, long catalog, long deleted) {}
 
     static AppLife of(String app, Binding binding, RosterHead head) {
         PurgeHistory history = PurgeHistory.of(binding);
@@ -48,14 +48,13 @@ public record AppLife(
     }
 
     public Mark mark() {
-        return new Mark(floor, slot, catalog, deleted);
+        return new Mark(slot, catalog, deleted);
     }
 
     /** Whether this is the app that left that mark. If the slot may have forgotten a deletion since, it is not. */
     public boolean continues(Mark earlier) {
         if (earlier.slot() != slot) {
-            // An app keeps its slot, unless it is imported again into a bucket that has lost it.
-            return deleted == 0 && earlier.floor() != floor;
+            return false;
         }
         return deleted > 0
                 ? earlier.deleted() == deleted

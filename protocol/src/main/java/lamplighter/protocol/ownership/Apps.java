@@ -63,6 +63,9 @@ public interface Apps {
     /** This box expects to inherit the app, and may fetch its code and data. Nothing may be started. */
     default void prepare(String app, AppLife.Source life) {}
 
+    /** The app of that name has been deleted, and this is what its slot says of the next. */
+    default void deleted(AppLife next) {}
+
     /** The apps that are in trouble or awake, and {@linkplain AppLoad#worthListing worth listing}. */
     default List<AppLoad> load() {
         return List.of();

@@ -3,6 +3,7 @@ package lamplighter.protocol.ownership;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
@@ -17,6 +18,7 @@ import lamplighter.protocol.roster.Departure;
 import lamplighter.protocol.roster.InitialBindings;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
+import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
@@ -209,6 +211,11 @@ final class Claim {
     private void write(Binding current, ETag tag, StoreTime now, long epoch, Job job) {
         Binding next = current.claimedBy(ownership.self(), ownership.roster(), context.uniqueId(), cause(current), now);
         claimed = next.generation();
+        Binding.Order order = current.order();
+        if (order != null) {
+            RosterHead head = Objects.requireNonNull(ownership.follower().head());
+            order.purge().keySet().forEach(app -> ownership.apps().deleted(AppLife.of(app, next, head)));
+        }
         ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
             switch (outcome) {
                 case ConditionalWrite.Landed landed -> {
