@@ -1,6 +1,8 @@
 package lamplighter.protocol.bucket;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import lamplighter.protocol.time.LocalTick;
 
 /**
@@ -19,6 +21,11 @@ public final class RefusedWrites {
     private static final int VERDICTS_AFTER_A_MIX = 12;
     private static final int LONG_RUN = 20;
 
+    /** Verdicts that come together prove no more than one of them. */
+    private static final Duration SPACING = Duration.ofMillis(400);
+
+    private static final int OFTEN = 30;
+
     private static final Duration READS_WELL_FOR = Duration.ofSeconds(5);
 
     /** Calls that were sent together may fail together. */
@@ -29,6 +36,9 @@ public final class RefusedWrites {
 
     /** How many writes those bits have taken in. */
     private long known;
+
+    /** The times of the latest verdicts, leaving out those that came soon after another. */
+    private final Deque<LocalTick> spaced = new ArrayDeque<>();
 
     private boolean mixed;
     private int failures;
@@ -55,6 +65,12 @@ public final class RefusedWrites {
         outcomes <<= 1;
         known++;
         verdicts++;
+        if (spaced.isEmpty() || !now.isBefore(spaced.getLast().plus(SPACING))) {
+            spaced.addLast(now);
+            if (spaced.size() > OFTEN) {
+                spaced.removeFirst();
+            }
+        }
         if (mixed ? mostLand() : verdicts >= VERDICTS_IN_A_ROW) {
             end(now);
         }
@@ -83,6 +99,11 @@ public final class RefusedWrites {
         return likely;
     }
 
+    /** Whether so many writes have landed since then that one of any live box's would have, however many failed. */
+    public boolean landedOftenSince(LocalTick since) {
+        return spaced.size() == OFTEN && since.isBefore(spaced.getFirst());
+    }
+
     public LocalTick failedAt() {
         return failedAt;
     }
@@ -98,6 +119,7 @@ public final class RefusedWrites {
         if (failedReads > 1) {
             outcomes = 0;
             known = 0;
+            spaced.clear();
             end(now);
         }
     }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * version is ever watched for a lease twice.
  */
 public final class BeatTable {
+    /** The rest of the 45 s is for the stamps' error, and for the seal and the roster to get through. */
+    private static final Duration LONGEST_EXCUSE = Duration.ofSeconds(34);
+
     private final Context context;
     private final RosterFollower follower;
     private final Map<String, ObservedBeat> beats = new LinkedHashMap<>();
@@ -182,6 +185,9 @@ public final class BeatTable {
 
     /** For how long it has been seen to miss that beat, while the bucket worked. */
     Duration missed(ObservedBeat observed) {
+        if (isLeftBehind(observed)) {
+            return observed.seenAt.since(nextDue(observed));
+        }
         return observed.age == null ? Duration.ZERO : silentSince(observed, nextDue(observed));
     }
 
@@ -191,6 +197,9 @@ public final class BeatTable {
      */
     Duration lull(ObservedBeat observed) {
         BucketHealth health = context.bucketHealth();
+        if (isLeftBehind(observed)) {
+            return missed(observed);
+        }
         return calmSince == null || !health.takesBeats(context.now())
                 ? Duration.ZERO
                 : silentSince(observed, calmSince.orLater(health.takesBeatsSince()));
@@ -207,9 +216,22 @@ public final class BeatTable {
     }
 
     /** Whether a seal that is due must wait for that, or for this node to find out that writes land. */
-    boolean spares(BeatAge age) {
-        return context.now().isBefore(sparedUntil(age))
+    boolean spares(ObservedBeat observed) {
+        if (isLeftBehind(observed)) {
+            return false;
+        }
+        boolean doubted = context.now().isBefore(sparedUntil(requireNonNull(observed.age)));
+        return doubted
                 || (beatsAreHard() && context.bucketHealth().refusedWrites().demandVerdicts(context.now()));
+    }
+
+    /** A bucket may refuse half of the writes for good. That excuses no box that stays silent while this node's keep landing. */
+    private boolean isLeftBehind(ObservedBeat observed) {
+        BucketHealth health = context.bucketHealth();
+        return observed.age != null
+                && context.elapsed(observed.age.seemsSince(context.now()), LONGEST_EXCUSE)
+                && !context.elapsed(observed.seenAt, BucketHealth.OUTAGE)
+                && health.refusedWrites().landedOftenSince(nextDue(observed).orLater(health.readsReturnedAt()));
     }
 
     /** A slow bucket is left out. Leases stretch on one, and its deadlines have no room for more. */

@@ -71,7 +71,7 @@ public final class Sealer {
                         // version that was long since replaced would land if the newer one had been deleted.
                         if (seal.witnessed() && context.elapsed(observed.seenAt, Timings.BEAT_SLACK)) {
                             scanner.read(observed);
-                        } else if (seal.witnessed() || !table.spares(age)) {
+                        } else if (seal.witnessed() || !table.spares(observed)) {
                             seal(observed, requireNonNull(observed.beat()), seal);
                         }
                     }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class RosterFollower {
     private static final String REMEDY = "; run 'lamplighter recover'";
 
+    /** Where {@code If-Match} creates, a copy that is sent after an outage could put the roster back into an empty bucket. */
+    private static final Duration RESEND_FOR = Duration.ofSeconds(2);
+
     private final Context context;
     private final Runnable changed;
     private final RosterReader reader;
@@ -191,7 +194,8 @@ public final class RosterFollower {
             return;
         }
 
-        ConditionalWrite.start(context, new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next)), outcome -> {
+        var write = new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next));
+        ConditionalWrite.rechecking(context, write, RESEND_FOR, outcome -> {
             if (outcome instanceof ConditionalWrite.Landed(ETag newTag, StoreTime now)) {
                 if (damage == null && next.revision() > requireNonNull(head).revision()) {
                     storeNow = now;
