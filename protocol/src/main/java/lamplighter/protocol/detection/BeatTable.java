@@ -209,9 +209,11 @@ public final class BeatTable {
      * While beats are hard to get through, each box has the longest lease in which to do so. The deadlines have room for that,
      * except after an outage.
      */
-    LocalTick sparedUntil(BeatAge age) {
+    LocalTick sparedUntil(ObservedBeat observed) {
+        // A box that states the longest lease also beats seldom, so it has had no more tries than the others.
+        Duration spared = Spans.max(Timings.LONGEST_LEASE, leaseOf(observed).plus(periodOf(observed)));
         return beatsAreHard() && context.elapsed(context.bucketHealth().readsReturnedAt(), Deadlines.KNOWN_AFTER_OUTAGE)
-                ? age.seemsSince(context.now()).plus(Timings.LONGEST_LEASE)
+                ? requireNonNull(observed.age).seemsSince(context.now()).plus(spared)
                 : LocalTick.LONG_AGO;
     }
 
@@ -220,7 +222,7 @@ public final class BeatTable {
         if (isLeftBehind(observed)) {
             return false;
         }
-        boolean doubted = context.now().isBefore(sparedUntil(requireNonNull(observed.age)));
+        boolean doubted = context.now().isBefore(sparedUntil(observed));
         return doubted
                 || (beatsAreHard() && context.bucketHealth().refusedWrites().demandVerdicts(context.now()));
     }

@@ -32,7 +32,7 @@ public final class ProgressReport {
                 due = LocalTick.LONG_AGO;
             } else if (observed.renewedAt.equals(LocalTick.LONG_AGO)
                     || table.nextDue(observed).plus(Timings.BEAT_SLACK).isBefore(now)) {
-                due = watch.seemsOver(table.leaseOf(observed), now).orLater(table.sparedUntil(watch));
+                due = watch.seemsOver(table.leaseOf(observed), now).orLater(table.sparedUntil(observed));
             } else {
                 continue;
             }
