@@ -142,7 +142,8 @@ final class DamagedCatalog {
         if (head == null) {
             return List.of("the catalog's head and its copy were lost, and with them the latest changes to hostnames:"
                     + " import your list again, with its app column, and check for removed hostnames that are back."
-                    + " If you had set slots or budget, set them again first");
+                    + " If you had set slots or budget, set them again first"
+                    + (newest.isEmpty() ? "" : ". No default app is given out: " + LostApps.ADVICE));
         }
         if (!lacksRows()) {
             return newest.values().stream().anyMatch(row -> row.version() > head.version())
@@ -167,7 +168,14 @@ final class DamagedCatalog {
 
     private CompletableFuture<Void> readPages(Session session, Progress progress) {
         if (head == null) {
-            return readListed(session, progress, _ -> true).thenCompose(_ -> readSpares(session, PageRef.slotPages()));
+            return readListed(session, progress, _ -> true)
+                    .thenCompose(_ -> readSpares(session, PageRef.slotPages()))
+                    .thenRun(() -> {
+                        // With no row at all it cannot be told from a new or empty bucket.
+                        if (!newest.isEmpty()) {
+                            keep(LostApps.MARK);
+                        }
+                    });
         }
         head.pages().forEach(page -> unreadable.put(page.number(), page));
         return read(session, progress, head.pages(), page -> unreadable.remove(page.number()))

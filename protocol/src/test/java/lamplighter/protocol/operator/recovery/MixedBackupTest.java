@@ -307,6 +307,18 @@ class MixedBackupTest {
     }
 
     @Test
+    void norAfterTheLossOfTheLogWithTheHeadAndItsCopy() {
+        cluster.add(TestCluster.numbered("old", 3000));
+        cluster.add("former.example", null);
+        cluster.remove("former.example");
+        List.of(CatalogHead.KEY, CatalogHead.COPY_KEY).forEach(world::erase);
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("apps confirm-lost");
+
+        assertThatThrownBy(() -> cluster.add("former.example", null)).hasMessageContaining("former customer");
+    }
+
+    @Test
     void thePagesOfAnImportThatNeverLandedStayOutWhenTheHeadIsLost() {
         TestWorld.Machine interrupted = world.machine("interrupted");
         var _ = new HostChanges(interrupted.context()).add(TestCluster.numbered("new", 3000), false, Progress.NONE);
