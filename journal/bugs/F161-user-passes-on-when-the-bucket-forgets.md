@@ -8,6 +8,8 @@
 | An app that last ran under 0.4.0 is deleted and collected; or a restore or an emptied bucket loses the deletion | A machine learnt of a deletion only at the next app's start, from a binding that no longer had it. | The box whose claim purges an app records that at once (`AppIds.retire`). |
 | After an emptied bucket and an import, a living app that had had a namesake got the namesake's user, and lost its files | Records were kept for each cluster, and `recover` had made a new one. | A cluster with no record of a name goes by the machine's last. |
 
+The tester also saw, by reading, that a full disk would keep a known app from waking. Renewing its record may fail (`aKnownAppStartsThoughItsRecordCannotBeRenewed`).
+
 **Partly fixed.** All five scripts pass. They use one machine.
 
 **What is open.** Only the machine that carries out a deletion records it. Another that once ran the app, and has not run its successor, gives both one user if the bucket has lost the deletion, or if it has no record and the name is in another slot.

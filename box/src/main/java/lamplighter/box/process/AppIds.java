@@ -54,10 +54,19 @@ record AppIds(Path folder, int first, int count) {
                     "app %s gets a new user, %d: the last may have been a deleted app's".formatted(life.app(), id));
         }
         var next = new LastRun(id, life.mark());
-        if (!next.equals(last)) {
-            record(life, next);
+        boolean isNew = last == null || last.id() != id;
+        try {
+            if (!next.equals(last)) {
+                record(life, next);
+            }
+        } catch (IOException e) {
+            if (isNew) {
+                throw e;
+            }
+            // An old mark proves less, and never too much.
+            LOG.log(WARNING, "the record of app " + life.app() + " could not be renewed: " + e);
         }
-        return new Id(id, last == null || last.id() != id);
+        return new Id(id, isNew);
     }
 
     /** Notes a deletion at once, since a restore or a collection can take the bucket's record of it away. */

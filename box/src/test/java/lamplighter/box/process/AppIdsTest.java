@@ -1,5 +1,6 @@
 package lamplighter.box.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.UUID;
 import lamplighter.protocol.ownership.AppLife;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +103,17 @@ class AppIdsTest {
 
         assertThat(ids.of(new AppLife("shop", "c", 7, 2, 0, 0, 0, false)).value())
                 .isNotEqualTo(before);
+    }
+
+    @Test
+    void aKnownAppStartsThoughItsRecordCannotBeRenewed() throws IOException {
+        var ids = new AppIds(records, 100, 1000);
+        int id = ids.of(life("shop")).value();
+        Path link = records.resolve("last-" + UUID.nameUUIDFromBytes("100 shop".getBytes(UTF_8)));
+        Files.delete(link);
+        Files.createDirectories(link.resolve("in-the-way"));
+
+        assertThat(ids.of(new AppLife("shop", "c", 0, 1, 9, 0, 0, false))).isEqualTo(new AppIds.Id(id, false));
     }
 
     private int onANewMachine(AppLife life) throws IOException {
