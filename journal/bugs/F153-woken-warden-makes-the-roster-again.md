@@ -8,6 +8,9 @@
 
 **Fix.** Nobody writes the roster on a read that began over a lease ago; it reads first. The time counts from when the read began, since an answer can wait out a pause.
 
+**It needed no pause.** In seed 1070503353, a write that was being repeated through an outage did the same. After 2 s, no copy is sent until a read has shown that the condition still holds.
+`RosterWriteAcrossAnOutageTest` failed in four draws of four without that.
+
 **What is left.** A put that is already on its way as the disk is lost still creates the key. No client can prevent that, which is why such a store is refused.
 
 **Test.** `WokenWardenTest` fails at all eight of its timings without the fix.

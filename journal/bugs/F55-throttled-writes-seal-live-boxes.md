@@ -64,5 +64,7 @@ Half of the writes failing had sealed 14 in 40 spells, and seals none in 40.
 
 **Cost.** A death is known after 20 s, and not 7.2, if two boxes and a twentieth of the fleet have beaten over a second late in the last 5 s. That was not measured on real processes.
 
+**The twelve verdicts had no bound in time**, and kept dead boxes for minutes: see [F159 and F165](F159-twelve-verdicts-keep-dead-boxes.md), which also have the figures of today's rule.
+
 **What no rule can remove.** A dead box and one whose every write fails leave the same bucket, and a death must be known in 45 s. So a warden that is lucky throughout can still seal a box that is not.
 Both cases in the last row came in the first 20 s of a spell, in a fleet with few writes to judge by. The box had stopped serving by then, so the harm is one needless failover.

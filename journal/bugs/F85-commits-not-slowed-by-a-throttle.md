@@ -8,6 +8,8 @@
 
 **Fix.** `CommitQueue` leaves a second between an app's writes while the bucket throttles. The case measures 1.0 a second, and 9.8 without the throttle.
 
+**A gap.** A throttle that the box answers by slowing down does not count against the bucket's health, so the second came and went: the test failed in 5 draws of 12. It also applies for 10 s after two such throttles.
+
 **Test.** `CommitRateTest.underAThrottleItCostsOneWriteASecond`.
 
 **Cost.** A commit that follows another can wait a second, until 8 to 30 s after the throttle ends.

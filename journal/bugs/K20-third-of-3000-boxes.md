@@ -1,13 +1,25 @@
-# K20: a third of 3,000 boxes may be rebound in 83 s (open)
+# K20: a third of 3,000 boxes are replaced late in a brown-out (open)
 
-**Found by.** The [sum of the deadlines](../../docs/how-it-works.md#the-deadlines-as-a-sum).
+**Found by** the [sum of the deadlines](../../docs/how-it-works.md#the-deadlines-as-a-sum), which gives 45 s and 83 s. Two simulated incidents at a tenth of the size had kept both deadlines.
 
-**How it shows.** Only in that sum, whose wardens die twice at the worst moments, in a brown-out. `cluster set` warns of it, and names the `budget` that would do.
+**How it shows.** The full size was then simulated: a site and the wardens die 32 s into a brown-out that also fails a tenth of the calls. It was worse than the sum. Each row is one draw.
 
-**Cause.** The beats and polls of 3,000 boxes leave about 150 of a brown-out's 1,000 requests a second, and 2,731 orphans take two each.
+| | most on warden duty | known to all | longest wait for an owner |
+|---|---|---|---|
+| Before | 565 | 93 s | 108 s |
+| Boxes that remember a crowd hold back | 275 | 62 | 70 |
+| And leases stretch while the mark names many; not kept, since it made [K23](K23-mass-death-in-an-outage.md) worse | 55 | 59 | 72 |
 
-**Tried.** No fix. Two simulated incidents at a tenth of the fleet, slots and budget, one of them killing the wardens once, kept the deadline. The full size was not simulated.
+**Cause.** The sum leaves out what takeovers cost. A box held back only if it had been throttled twice in a row in the last 5 s, and at this size most make one call in that time. Hundreds listed three pages each,
+which made the work later, and so brought more of them in.
 
-**Left to try.** Have survivors poll the roster less often while claims are under way.
+**Fix so far.** On a slow bucket, a box beyond the first 32 that is being throttled, or has seen 32 before it beating, waits 10 s longer, and only for a late mark.
 
-**Test.** `theWorstCaseOfThreeThousandBoxesFitsTheDeadlines` in `KnownGapsTest`, expected to fail. It checks the sum, and simulates nothing.
+**Why it stays open.** The beats and polls of 3,000 boxes take 800 to 1,000 of the brown-out's 1,000 requests a second. The 2,000 calls of the seals then take 20 s, and can begin only when the 20 s leases end.
+`cluster set` warns of this fleet, and names a `budget` that would do by the sum.
+
+**Left to try.** Have survivors poll less often while the mark is being renewed.
+
+**Cost.** If all of the first 32 die just after such a spell, the takeover is 10 s later. The sum does not have that term.
+
+**Test.** `theWorstCaseOfThreeThousandBoxesFitsTheDeadlines` in `KnownGapsTest`, expected to fail. It checks the sum. The simulation takes three minutes, so no test shows the fix.

@@ -1,14 +1,26 @@
-# K21: 16,384 slots are not all claimed within 60 s in a brown-out (open)
+# K21: 16,384 slots are not all claimed within 60 s in a brown-out (fixed in part)
 
-**Found by.** The simulator.
+**Found by** the simulator. All figures are simulated.
 
-**How it shows.** 600 boxes start cold on a store whose tags are not MD5s. A slow bucket with a third of its capacity takes 58 s. If it also fails a tenth of the calls,
-as the promises allow a brown-out to, the 60 s are missed.
+**How it showed.** 600 boxes start cold on a store whose tags are not MD5s. A slow bucket with a third of its capacity took 58 s. If it also fails a tenth of the calls, as the promises allow, it took 94 s to over 100.
 
-**Cause.** 32,768 requests, at the 740 a second that beats and polls leave, take 44 s before any retry, and before the heirs have read the roster.
+**Causes.** The pacing faults of [K19](K19-rejoined-heir-is-late.md), which may also explain the seven slow standbys of seed 75500156. And with no edge running, all boxes looked for the edges' reports in one wave every 30 s,
+at two requests each, since a 404 is confirmed by a listing.
 
-**Tried.** No fix. The seven slow standbys of seed 75500156 were not traced.
+| each step added to those before | seconds, with failures |
+|---|---|
+| Before | 94 to over 100 |
+| A retry's wait for its turn is no outage | 71 to 73 |
+| A box that is behind catches up, and the look for reports is spread out | 58 to 62 |
+| That look is one request | 55 to 58 |
 
-**Left to try.** Record the created objects' tags, or list them, so that a first claim needs no read on any store.
+Without the failures it takes 48 to 51 s.
 
-**Test.** `sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls` in `KnownGapsTest`, expected to fail. At a quarter of the size it keeps the deadline.
+**What is left.** The requests alone take 46 s, of the 785 a second that beats and polls leave. So nothing else may go wrong. If two sites die 20 s apart in that brown-out, with leases of 20 s, 13,600 slots
+are claimed in turn, and the longest wait was 59, 60 and 67 s. With the default of 8,192 slots it was 38 to 48 s.
+
+**Left to try.** Name standbys after one missed beat when leases are long: the bucket is idle for 12 s before they read. For a cold start, record the created objects' tags, so that no claim needs a read.
+
+**Tests.** `ManyOrphansTest.sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls`. What is left: `sixteenThousandSlotsOutlastTheLossOfSitesInABrownOut` in `KnownGapsTest`, expected to fail. It also kills most of the third site, so as to miss in most draws.
+
+**Cost.** A box with no edge looks for reports every 15 to 30 s, and does not repeat a look that fails.

@@ -1,13 +1,33 @@
-# K23: a few survivors take over 15 s to seal 600 boxes after an outage (open)
+# K23: deaths are known over 15 s after an outage that ends in a brown-out (open)
 
-**Found by.** The simulator's campaign at the reference size, seed 73500216.
+**Found by** the simulator's campaign at the reference size, seed 73500216. All figures are simulated, at 600 boxes.
 
-**How it shows.** Nearly all boxes die in an outage, which ends in a brown-out. Of four draws, with 1 to 30 survivors, two missed the 15 s, and a third took 14.5 s.
+**How it shows.** A third or more of the boxes die in an outage, which ends in a brown-out that also fails a tenth of the calls. It is no matter of a few survivors only: it was worst with 200 to 400.
 
-**Cause.** A survivor must take over, wait out a grace that runs slowly while calls fail, and read and seal 600 beats, 256 at a time at over half a second a call. Survivors do the same work twice.
+| survivors | known to all, before | now | now, if no call fails |
+|---|---|---|---|
+| 1 to 30 | 14.3 to 18.5 s | 12.0 to 16.5 | 11.5 to 13.0 |
+| 60 to 400 | 16.3 to 28.3 | 18.3 to 23.3 | 10.3 to 16.5 |
 
-**Tried.** No fix. The other form, in which joins and moves overload that brown-out, was not scripted.
+Each range is one draw for each of eight, or four, sizes. Draws of one size differ by up to 8 s, so the second row shows no gain.
 
-**Left to try.** Have each warden begin at a different place among the beats.
+**Mended.**
+- A warden's 256 calls at once were mostly refused. The writer of the mark paces them (`CallPacer`), and the others hold back.
+- The retries of a burst are sent together, and counted as a run of failures, so the grace stood still for 3 s. On a slow bucket that does not throttle, attempts count as they end (`Attempts`).
+- Stand-ins took the roster from each other, and up to 267 listed at once. See [K20](K20-third-of-3000-boxes.md).
+
+**Why it stays open.** A lone survivor takes over after 7 s, and its grace ends at 10. Failures then give 600 seals three rounds, and the roster and each poll one more: 14 to 16 s.
+With 400 survivors, their beats and close polls take over half of the bucket. The seals meet throttles, which slow the grace, as they must if live boxes are to be spared.
+
+**Tried, and not kept.** None of these was committed.
+
+| option | result |
+|---|---|
+| Count attempts as they end under a throttle too | 14 to 21 s at 400, but live boxes were sealed in a tight throttle, in 3 draws of 10. |
+| Others than the mark's writer wait 3 s | One member stayed until 17 s, when that writer went off duty. |
+| Count the read in the period of close polls | More throttling: up to 23 s at 400. |
+| Stretch leases while the mark names many | No gain at 400, and up to 27 s at 100. |
+
+**Left to try.** Overlap listings, since two that fail in a row hold up every seal. The form in which joins and moves overload the brown-out was not scripted.
 
 **Test.** `aFewSurvivorsSealSixHundredBoxesSoonAfterAnOutageEndsInABrownOut` in `KnownGapsTest`, expected to fail.

@@ -9,6 +9,17 @@ The member is still listed 27 s after the return. It is so without the new agent
 
 **Tried.** No fix. Counting from the first sight of the absence is unsafe where `If-Match` creates, as `LostBeatTest` shows.
 
-**Left to try.** Count from then on stores that are known not to create.
+**The arithmetic.** A trace took 29.5 s. With no call failing and no wait to spare, the first box after the wardens needs:
+
+| step | seconds |
+|---|---|
+| Find the bucket back, and wait for its rank | 2.5 |
+| Read the roster, list, read the roster again, and write the eviction | 2.2 |
+| Watch the eviction | 20.2 |
+| Seal it, and write the roster | 1.1 |
+| The last box polls | 0.6 to 1.6 |
+| **In all** | **26.6 to 27.6** |
+
+So trimming calls cannot keep the 27 s; only an earlier watch can. On a store that does not create, counting from the absence would gain 3 s. But it is less proof: a key that is put back, or a false 404, lets the box beat in between. It was not built.
 
 **Test.** `aDeadMemberWhoseBeatWasDeletedLeavesSoonAfterAnOutage` in `KnownGapsTest`, expected to fail.

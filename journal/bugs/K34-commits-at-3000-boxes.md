@@ -8,6 +8,11 @@ With 150 a second it was 3 boxes, and 249 of 9,612.
 **Cause.** By reading: beats and polls take about half of the budget. A box's reserve of one commit in 4 s is then over half of its fair share, so the fleet has little to give back, and throttles that persist stretch leases.
 A box at that reserve with several busy slots leaves one waiting past the 20 s.
 
+A trace at 600 a second adds a second cause. A box's first commit costs about six requests, since it also tests the store and reads the roster twice. All boxes pay that at once, and then at their reserve.
+Of 2,941 time-outs in 60 s, 2,503 came by the 32nd second, and then fell to about one a second.
+
+**Left to try.** Test the store once soon after joining, or take the answer from the check at start-up. That would leave the rest.
+
 **Tried.** No fix. A lower reserve would spare the leases, and time out more commits.
 
 **Test.** `aStormOfCommitsStretchesNoLeaseInALargeFleet` in `KnownGapsTest`, expected to fail.

@@ -3,7 +3,9 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -51,6 +53,40 @@ class KnownGapsTest extends Incident {
         return fleet.runUntil(condition, seconds(limit));
     }
 
+    /** It does not miss in every draw, so there are several. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K21-many-slots-in-a-brown-out.md", withExceptions = Gap.class)
+    void sixteenThousandSlotsOutlastTheLossOfSitesInABrownOut() {
+        for (int apart = 26; apart >= 22; apart--) {
+            settle(600, 0, 16_384, Settings.DEFAULT);
+            worstBrownOut();
+            runFor(5);
+            pool(0).forEach(Machine::powerOff);
+            runFor(apart);
+            pool(1).forEach(Machine::powerOff);
+            pool(2).subList(0, 150).forEach(Machine::powerOff);
+
+            runWatchedBy("ReboundIn60", 70);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F169-site-that-cannot-write-bindings.md", withExceptions = Gap.class)
+    void orphansAreReboundThoughASiteCannotWriteBindings() {
+        for (int percent = 90; percent <= 96; percent += 2) {
+            long claimed = 8192L * percent / 100;
+            build(600, 0, 8192, Settings.DEFAULT, Set.of());
+            fleet.makeCluster();
+            fleet.startBoxes();
+            runFor(20);
+            fleet.importHostnames();
+            runUntil(() -> count(Event.CLAIMED) > claimed);
+            pool(1).forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD));
+
+            runWatchedBy("ReboundIn60", 70);
+        }
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bugs/K20-third-of-3000-boxes.md", withExceptions = Gap.class)
     void theWorstCaseOfThreeThousandBoxesFitsTheDeadlines() {
@@ -63,7 +99,7 @@ class KnownGapsTest extends Incident {
     @Test
     @ExpectedToFail(value = "journal/bugs/K23-mass-death-in-an-outage.md", withExceptions = Gap.class)
     void aFewSurvivorsSealSixHundredBoxesSoonAfterAnOutageEndsInABrownOut() {
-        for (int left = 5; left <= 12; left++) {
+        for (int left : new int[] {400, 200, 100, 5, 6, 7, 8, 9, 10, 11, 12}) {
             settle(600, 0, 600, Settings.DEFAULT);
             List<BoxMachine> survivors = bystanders().subList(0, left);
             fleet.store().goAway(seconds(50), true);
