@@ -18,4 +18,4 @@ Its body then decides: one as new as the mark is watched for its own lease, and 
 
 **Tests.** `ClockStepsBackTest`. Its second test puts a beat back during such a step.
 
-**Cost.** About 26 bytes a beat. A beat of 0.4.0 has no such field, and is watched for 20 s. A warden of 0.4.0 that takes the watch over ignores the doubt, and waits for the stated lease. The models have no stamps that step, and are unchanged.
+**Cost.** About 26 bytes a beat. A beat of 0.4.0 has no such field, and is watched for 20 s. A warden of 0.4.0 that takes the watch over ignores the doubt, and waits for the stated lease. The models and the planted bugs are unchanged.
