@@ -31,11 +31,7 @@ exec /usr/bin/python3 -m http.server --bind 127.0.0.1 "$PORT"
       flags: [...app, "--allow-shared-user", "--allow-late-freeze"],
     }),
     edge = await fleet.edge();
-  await must(
-    "the app answers",
-    120,
-    async () => (await edge.get(fleet.hostnames[0])).ok,
-  );
+  await must("the app answers", 120, async () => (await edge.get(fleet.hostnames[0])).ok);
   const both = [box.pid, Number(lines(`${notes}/guard`)[0])];
   both.forEach((pid) => process.kill(pid, "SIGSTOP"));
   fs.writeFileSync(`${notes}/go`, "");

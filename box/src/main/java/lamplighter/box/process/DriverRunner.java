@@ -174,8 +174,8 @@ final class DriverRunner implements Runner {
         } catch (IOException e) {
             LOG.log(WARNING, "nothing would finish killing leftovers if the guard died: " + e.getMessage());
         }
-        lastResort.relieveEarlier();
         hunt(() -> {
+            lastResort.relieveEarlier(); // No sooner: it knows the apps without a listing, and may be freezing them.
             leftoverHunts--;
             disarmIfIdle();
             done.run();

@@ -63,7 +63,7 @@ class DriverIT {
     }
 
     @Test
-    void theNextAgentRelievesASwitchThatIsStillAtWork() throws IOException {
+    void theNextAgentRelievesASwitchThatIsStillAtWorkOnceItsAppsAreGone() throws IOException {
         Daemon box = startBox("[ -e broken ] && exit 1");
         edge.served("shop.test");
         long app = pidOf("shop.test");
@@ -71,13 +71,15 @@ class DriverIT {
         Path broken = Files.createFile(dir.resolve("broken"));
         killAgentAndGuard(box);
 
-        startBox("[ -e broken ] && exit 1");
-        // Left alone, it would keep trying for two minutes.
-        await().atMost(PATIENCE.dividedBy(2)).until(() -> !Probe.isAlive(lastResort));
+        Daemon next = startBox("[ -e broken ] && exit 1");
+        await().atMost(PATIENCE).until(() -> next.log().contains("leftovers cannot be ruled out"));
+        assertThat(Probe.isAlive(lastResort)).as("only it knows the apps").isTrue();
+        Daemon.signal("STOP", List.of(ProcessHandle.of(lastResort).orElseThrow())); // Or it would end by itself.
         Files.delete(broken);
 
         Probe.awaitGone(List.of(app));
         edge.served("shop.test");
+        assertThat(Probe.isAlive(lastResort)).isFalse();
     }
 
     @Test

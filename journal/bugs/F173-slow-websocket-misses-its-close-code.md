@@ -1,0 +1,11 @@
+# F173: a WebSocket whose client is behind gets 1006 in a planned move (open)
+
+**Found by** an independent test of WebSockets through moves. It is F81's twin, on the box.
+
+**How it shows.** Ten clients read at 1 MB/s from an app that sends up to 4. In `apps move`, 6 to 10 of them got 1006 for 1012, and so did the app. No frame was out of order.
+
+**Cause.** Under back-pressure the box has stopped reading in mid-frame. `Reply.goAway` waits for the frame's end without reading on to it, and the connection is cut after 300 ms.
+
+**Left to try.** Read on to the end of that frame.
+
+**Test.** `open-bugs/F173-websocket-that-is-behind-gets-no-1012-in-a-move.cjs`, expected to fail.
