@@ -81,7 +81,8 @@ final class DeadMansSwitch {
     /**
      * The calls that were under way are in the guard's process group, and end first. A daemon may still finish a start
      * that one of them began, so the list must stay empty for a while. The guard names the apps as they come and go,
-     * because a listing, like a kill, may take longer than the lease has left.
+     * because a listing, like a kill, may take longer than the lease has left. The newest are frozen first, since a guard
+     * that died in mid-freeze began with the oldest.
      */
     private static final String KILL_LISTED = """
             driver=$2 guard=$3 at_once=$4
@@ -98,7 +99,7 @@ final class DeadMansSwitch {
             while read -r change name; do
               others=
               for app in $apps; do [ "$app" = "$name" ] || others="$others $app"; done
-              [ "$change" = + ] && apps="$others $name" || apps=$others
+              [ "$change" = + ] && apps="$name $others" || apps=$others
             done
             kill -KILL "-$guard"
             each freeze 2 "$at_once"

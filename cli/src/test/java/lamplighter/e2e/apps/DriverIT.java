@@ -14,6 +14,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +62,24 @@ class DriverIT {
 
         Probe.awaitGone(apps);
         Probe.awaitGone(List.of(lastResort)); // Until then it calls the driver, which writes in the test's folder.
+    }
+
+    @Test
+    void theSwitchFreezesFirstWhatTheGuardWouldHaveReachedLast() throws IOException {
+        List<String> names =
+                IntStream.range(0, 9).mapToObj(n -> "app" + n + ".test").toList(); // One more than a round.
+        cluster.ok(Stream.concat(Stream.of("hosts", "add"), names.stream()).toArray(String[]::new));
+        Daemon box = startBox(
+                List.of("env", "LAMPLIGHTER_JAVA_OPTS=-XX:ActiveProcessorCount=1"),
+                "[ $1 = freeze ] && echo $LAMPLIGHTER_APP >>frozen");
+        names.forEach(edge::served);
+        long lastResort = switchOf(box);
+        Files.deleteIfExists(dir.resolve("frozen"));
+
+        killAgentAndGuard(box);
+
+        Probe.awaitGone(List.of(lastResort));
+        assertThat(Files.readAllLines(dir.resolve("frozen"))).element(8).isEqualTo(names.getFirst());
     }
 
     @Test

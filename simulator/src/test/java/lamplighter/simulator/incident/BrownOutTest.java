@@ -38,6 +38,7 @@ class BrownOutTest extends Incident {
         }
 
         assertThat(times).allMatch(time -> time < 15);
+        assertThat(times.getFirst()).isLessThan(12);
         assertThat(times).filteredOn(time -> time >= 12).hasSizeLessThan(2);
     }
 
