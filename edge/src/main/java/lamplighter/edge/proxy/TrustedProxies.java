@@ -62,6 +62,8 @@ public final class TrustedProxies {
         }
         Headers.dropIf(headers, name -> Headers.describesClient(name) && !Headers.isPlain(name));
         if (headers.contains(ONLY)) {
+            // The list may be a visitor's, passed on by a proxy that does not know it. It must not hide who that is.
+            headers.add(ONLY, List.of(FOR, HOST, PROTO));
             Headers.dropIf(headers, name -> Headers.describesClient(name) && !headers.containsValue(ONLY, name, true));
         }
         List<String> chain = new ArrayList<>(headers.getAll(FOR));

@@ -52,6 +52,27 @@ class TrustedProxiesTest {
                         entry("Forwarded", "for=192.0.2.1"));
     }
 
+    /** A proxy that does not know that header passes a visitor's on. */
+    @Test
+    void aListOfHeadersCannotHideTheVisitorsAddressOrScheme() {
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .add("X-Forwarded-Only", "nothing")
+                .add("X-Forwarded-For", "192.0.2.1")
+                .add("x-forwarded-host", "shop.example")
+                .add("X-Forwarded-Proto", "https")
+                .add("X-Forwarded-User", "root");
+
+        TrustedProxies.parse("127.0.0.1")
+                .describeClient(headers, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 1), "a");
+
+        assertThat(headers.entries())
+                .map(header -> header.getKey() + ": " + header.getValue())
+                .containsOnly(
+                        "X-Forwarded-For: 192.0.2.1, 127.0.0.1",
+                        "x-forwarded-host: shop.example",
+                        "X-Forwarded-Proto: https");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"proxy.example", "10/8", "10.0.0.0/33", "10.0.0.0/", "10.0.0.0/8,", "::/129"})
     void aBadNetworkIsNamed(String text) {
