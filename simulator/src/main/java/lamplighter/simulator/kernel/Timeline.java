@@ -21,16 +21,11 @@ public final class Timeline {
     private Runnable[] steps = new Runnable[256];
     private int size;
     private long planned;
-    private long taken;
     private long now;
 
     /** Nanoseconds since the run began. */
     public long now() {
         return now;
-    }
-
-    public long stepsTaken() {
-        return taken;
     }
 
     public void after(Duration delay, Runnable step) {
@@ -62,7 +57,6 @@ public final class Timeline {
     public void runUntil(long end) {
         while (size > 0 && times[0] <= end) {
             now = times[0];
-            taken++;
             removeFirst().run();
         }
         now = Math.max(now, end);
