@@ -77,9 +77,13 @@ class DamageIT {
 
         Daemon back = cluster.box("b");
 
-        await().atMost(Cluster.PATIENCE).until(() -> back.log().contains("at another address"));
+        await().atMost(Cluster.PATIENCE)
+                .until(() -> back.log().contains("at another address")
+                        || cluster.run("status").out().contains("HALTED"));
+        assertThat(cluster.run("status").out()).doesNotContain("HALTED");
         edge.increment(SHOP);
         assertThat(cluster.run("status").out()).doesNotContain("HALTED");
+        assertThat(back.log()).doesNotContain("joined as incarnation");
     }
 
     @Test

@@ -97,6 +97,15 @@ class AppIdsTest {
     }
 
     @Test
+    void anAppThatARestoreBringsBackDoesNotGetTheIdOfItsSuccessor() throws IOException {
+        var ids = new AppIds(records, 100, 1000);
+        int successors = ids.of(successor(5)).value();
+
+        assertThat(ids.of(new AppLife("shop", "c", 7, 1, 0, 0, 0, false)).value())
+                .isNotEqualTo(successors);
+    }
+
+    @Test
     void anAppInAnotherSlotIsAnotherAfterARecoveryToo() throws IOException {
         var ids = new AppIds(records, 100, 1000);
         int before = ids.of(life("shop")).value();

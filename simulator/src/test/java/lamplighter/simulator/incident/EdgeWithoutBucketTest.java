@@ -118,8 +118,12 @@ class EdgeWithoutBucketTest extends Incident {
         var late = send(ADDED);
         assertThat(edge().isReady()).isEqualTo(ready);
 
-        runFor(60);
-        assertThat(List.of(early, late)).allMatch(answer -> STALE.equals(answer.getNow(null)));
+        runFor(6);
+        assertThat(early).isCompletedWithValue(STALE);
+        runFor(20);
+        assertThat(late).isCompletedWithValue(STALE);
+
+        runFor(34);
         assertThat(edge().isReady()).isTrue();
         assertThat(ask(ADDED)).isInstanceOf(Answer.Served.class);
     }

@@ -145,10 +145,11 @@ class StormsTest extends Incident {
         runUntil(() -> IntStream.range(0, 120)
                 .allMatch(slot -> !history.owner(slot).agent().machine().pool().equals(pool)));
         // The reply to a claim can be slow, and the owner can tell no edge before it.
-        runUntil(() -> IntStream.range(0, 120)
+        double untilServing = runUntil(() -> IntStream.range(0, 120)
                 .allMatch(slot -> history.owner(slot)
                         .agent()
                         .wouldServe(slot, history.binding(slot).generation())));
+        assertThat(untilServing).isLessThan(0.5);
         runFor(0.1);
         List<EdgeMachine> edges =
                 fleet.edges().stream().filter(Machine::isPowered).toList();
