@@ -13,3 +13,5 @@
 **Tests.** `CommandsIT.noClusterIsMadeAmongAnothersBeats` and `RecoveryTest.aClusterWhosePrefixIsBeatsIsLeftAlone`.
 
 **Cost.** Two more reads in a recovery.
+
+**Without the fix,** as an independent review ran it. `aClusterWhosePrefixIsBeatsIsLeftAlone` counts five fenced boxes for two.

@@ -13,3 +13,5 @@ An independent test of that fix had a job of the app's call `exit`, and the app'
 **Test.** `LibraryIT.anAppThatCallsExitIsServedElsewhereWithinAMinute`. The script that showed it was served again after 22 s.
 
 **Cost.** An app whose box is still waiting for its turn to drain after those 15 s is not closed in order. Nor is one whose `close()` takes over 18 s while the program ends by `System.exit`.
+
+**Without the fix,** as an independent review ran it. With the rule for a job undone, the test's second row is not served within its minute, and the first passes.

@@ -25,3 +25,5 @@ with the state needs a write before each first start, which an outage would bloc
 **Cost.** A binding grows by up to 224 more names, and a prepare step costs one read; neither was timed. An app that keeps a private folder under its bare name cannot start where a deleted namesake's is left.
 
 An independent test broke this fix wherever the bucket forgets the deletion: see [F161](F161-user-passes-on-when-the-bucket-forgets.md).
+
+**Without the fix,** as an independent review ran it. Each of the four tests in `AppLifeTest` fails when its rule is undone: the slot, the last deletion, the forgotten ones, and both lengths of the list. Three in `AppIdsTest` fail when the user goes by the name alone. One rule had no test, that of an app which a restore brings back after its successor has run; `AppIdsTest.anAppThatARestoreBringsBackDoesNotGetTheIdOfItsSuccessor` fails without it.

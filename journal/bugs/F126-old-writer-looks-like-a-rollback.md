@@ -12,3 +12,5 @@ answered 503 until `recover`.
 **Test.** `CatalogHeadTest`.
 
 **Cost.** None.
+
+**Without the fix,** as an independent review ran it. The head without the mark is taken for another history.

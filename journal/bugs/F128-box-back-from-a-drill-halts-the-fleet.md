@@ -26,3 +26,5 @@ what it knew of the bindings. And with a box that remembered nothing, that one s
 **Tests.** Two in `DamageIT`, on a box that has run on a copy and on a replica that is behind; and `RollbackTest.aRestartedBoxRemembersItsBindings` at another address.
 
 **Cost.** An operator deletes a file. A copy that is reached at the real bucket's own address still looks like it.
+
+**Without the fix,** as an independent review ran it. With the address ignored, the test of a box that has run on a copy finds the fleet halted; at first it only timed out on the missing message, and was mended. With F160's two rules undone, the replica is never halted, nor is the roster in `RollbackTest` at another address.

@@ -20,3 +20,5 @@ Held names no longer wait for many returning ones that nobody was serving: those
 **Tests.** Four in `HeldRequestsTest`: `soIsARemovalBeneathAWildcardAndTheReturnOfThoseNames`, `aNameThatIsHeldDoesNotWaitForManyThatNobodyServed`, `theNamesRemovedBeneathAWildcardAreFencedBeforeItIsTakenAndNotReadAgain` and `noMoveIsTooLargeOnceTheLastBoxHasStopped`.
 
 **Cost.** Such an import or removal must be split into parts of about 1,000 names.
+
+**Without the fix,** as an independent review ran it. All four fail: the change is not refused, the held name waits, the old slots are read in the hold, and a stopped fleet's move is refused.

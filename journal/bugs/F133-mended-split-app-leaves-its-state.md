@@ -13,3 +13,5 @@
 **Test.** `HarmedCatalogTest.andSoDoesDeletingItOnceItIsMended`.
 
 **Cost.** One row for each such slot, until the app is deleted.
+
+**Without the fix,** as an independent review ran it. Three rows find the second state still stored. The fourth fails earlier, on a hostname that is missing.

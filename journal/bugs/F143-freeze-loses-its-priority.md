@@ -27,3 +27,5 @@ Elsewhere: the example driver lowered only an app's first session. Its `list` lo
 The case passed twice in two runs: the last app stopped after 2.4 and 2.8 s, and the first successor ran after 8.7 s.
 
 **Cost.** On such a box, starts that are under way outrank the agent while a renewal is that late. Not measured. A box whose switch is set off loses its apps and exits, though the outage might have ended.
+
+**Without the fix,** as an independent review ran it. `DriverIT.sessionsGetTheirRanksThoughTheKernelRefusesAtFirst` fails at the right assertion for each of the three retries: the switch's raise, the guard's raise and its return to 0.

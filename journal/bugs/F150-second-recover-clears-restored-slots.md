@@ -13,3 +13,5 @@
 **Test.** `RecoveryTest.stateThatIsRestoredAfterAFirstRecoveryIsKeptByTheSecond`.
 
 **Cost.** One put and one read, in that case only.
+
+**Without the fix,** as an independent review ran it. The second recovery reports 16 slots as missing or corrupt.

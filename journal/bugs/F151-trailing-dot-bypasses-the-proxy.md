@@ -11,3 +11,5 @@
 **Test.** `AddressTest.theProxyIsForTlsToHostsThatAreNotExempt`.
 
 **Cost.** None.
+
+**Without the fix,** as an independent review ran it. Three rows get the wrong route, in both directions.

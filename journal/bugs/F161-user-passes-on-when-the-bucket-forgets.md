@@ -19,3 +19,5 @@ After an emptied bucket nothing could tell it: a living app and a successor look
 **Tests.** `AppUsersIT.soItDoesAfterACollectionOnAMachineThatHasNoRecordOfTheFirst`, and in `AppIdsTest` `aMachineThatSawADeletionRemembersItWhateverTheBucketForgets`, `anAppInAnotherSlotIsAnotherAfterARecoveryToo` and `eachAppOfANameHasItsOwnIdAndKeepsIt`.
 
 **Cost.** Two links for each deleted name. An app that a restore brings back from its deletion, or that is imported into another slot of the same cluster, gets a new user.
+
+**Without the fix,** as an independent review ran it. With the claim's call of `retire` removed, the `AppUsersIT` test gets the deleted app's user. Each test named here fails in `AppIdsTest` when its own rule is undone, and so does the one for a record that cannot be renewed.

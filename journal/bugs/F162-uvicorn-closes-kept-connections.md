@@ -11,3 +11,5 @@
 **Tests.** `ProbeTest.aUvicornThatAcceptsInTimeGetsNoSecondRequestOnAConnection` and `butItDoesAfterAnErrorOrAReplyWithNoBodyOrBehindAFront`.
 
 **Cost.** A busy uvicorn app that sends `Keep-Alive` sees the probes that measure its lag.
+
+**Without the fix,** as an independent review ran it. Both tests time out, since the connection is kept: in the first with no lag, in the second behind a front with no probe.

@@ -24,3 +24,5 @@ would miss the case where it never landed and a repeat did.
 
 **Cost.** A command that stalls behind 32 other changes, or for longer than the roster keeps its steps (25 s at least), exits 1
 and asks its operator to look.
+
+**Without the fix,** as an independent review ran it. In `UnknownOutcomeTest`, the repeated write is taken for a loss; and with no second read of the head, the slow writer is told that its outcome is unknown.

@@ -13,3 +13,5 @@ released it, so a repeated command waits for all of those. The first version did
 
 **Elsewhere.** An independent test of the operator's tools later saw `drain` exit 0 for a box that had restarted, while the hostnames of its earlier, unconfirmed life were dark. It waits for those too:
 `RideOutTest.aDrainWaitsForTheHostnamesOfTheBoxsEarlierLife`.
+
+**Without the fix,** as an independent review ran it. In `aDrainWaitsForTheHostnamesOfTheBoxsEarlierLife` the drain ends too soon.

@@ -17,3 +17,5 @@ tested on a model of the store, and not on SeaweedFS.
 **Tests.** `RetriedReadsTest.a404ForAListedKeyIsBelievedOnlyOfAnOldBeat`, `CommandDeadlineTest` and `ReplaceableReadTest`.
 
 **Cost.** Wardens may read such a key again after each listing.
+
+**Without the fix,** as an independent review ran it. In both tests of `ReplaceableReadTest` the node never gets past the deleted object.

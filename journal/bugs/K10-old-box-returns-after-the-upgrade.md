@@ -25,3 +25,5 @@ A box that was evicted, or fenced by `recover`, while it was paused got past tha
 **Tests.** `FormatUpgradeTest.anOldBoxThatFellSilentMayComeBackAtAnyTime`, and the three whose names start with `soMayOne`.
 
 **Cost.** A bucket of format 1 that has lost a box for good needs `cluster upgrade --force` once. `status` says so.
+
+**Without the fix,** as an independent review ran it. In the tests of a fenced box and of an evicted one, nothing holds the format back.

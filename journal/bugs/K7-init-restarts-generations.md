@@ -23,3 +23,5 @@ When no box sees it, the store's clock is the only memory left. So a slot's firs
 Thirteen assertions on small generations now count from the first one.
 
 **Cost.** Generations have ten digits from the start, and outgrow a signed 32-bit number in 2038. They already did after any `recover`.
+
+**Without the fix,** as an independent review ran it. Without the objection to another cluster, a box serves the new cluster in `boxesThatRememberARecoveryKeepOutOfSuchABucketUntilTheNext`.
