@@ -113,10 +113,6 @@ public final class AdmittedRequest implements Observer {
         recipient = newRecipient;
     }
 
-    void hold(LocalTick now) {
-        since = now;
-    }
-
     void handToApp(LocalTick now) {
         since = now;
         withApp = true;
@@ -127,7 +123,7 @@ public final class AdmittedRequest implements Observer {
         return withApp;
     }
 
-    /** When it was held, or handed to its app. */
+    /** When it was handed to its app. */
     LocalTick since() {
         return since;
     }

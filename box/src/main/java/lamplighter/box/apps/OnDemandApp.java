@@ -16,6 +16,7 @@ import lamplighter.box.process.Ending;
 import lamplighter.box.process.Runner;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.routing.RoutedRequest;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import lamplighter.transport.http.Answers;
@@ -136,7 +137,17 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             waiting.add(request);
             if (state == State.ASLEEP) {
                 host.starts().add(this);
+                traffic.after(RoutedRequest.HELD_AT_A_BOX, () -> giveBackIfSaving(request));
             }
+        }
+    }
+
+    /** The start waits for the bucket to settle the last run's commit, which may take a whole outage. */
+    private void giveBackIfSaving(AdmittedRequest request) {
+        if (state == State.ASLEEP
+                && tenure.isSaving(name)
+                && !request.exchange().hasReachedApp()) {
+            request.turnAway(Refusal.BUCKET_AWAY);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.ownership.Tenure;
+import lamplighter.protocol.routing.RoutedRequest;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
@@ -26,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlotApps {
     private static final Duration CUT_TICK = Duration.ofMillis(10);
-
-    /** A request that is held for longer goes back to its edge, which has a bound of its own. */
-    private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
-
     private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
     private static final Duration STOP_RETRY = Duration.ofSeconds(1);
 
@@ -85,8 +82,12 @@ final class SlotApps {
         if (waits.isEmpty() || !isHeld(request)) {
             usage.app.serve(request);
         } else {
-            request.hold(scheduler.now());
             held.add(request);
+            scheduler.after(RoutedRequest.HELD_AT_A_BOX, () -> {
+                if (held.contains(request)) {
+                    request.turnAway(Refusal.MOVING);
+                }
+            });
             request.whenEnded(() -> held.remove(request));
         }
     }
@@ -192,13 +193,10 @@ final class SlotApps {
     }
 
     void reconsiderHeld() {
-        LocalTick now = scheduler.now();
         for (AdmittedRequest request : List.copyOf(held)) {
             AppUsage usage = apps.get(request.app());
             if (usage != null && !isHeld(request) && held.remove(request)) {
                 usage.app.serve(request);
-            } else if (request.since().plus(LONGEST_HOLD).isBefore(now)) {
-                request.turnAway(Refusal.MOVING);
             }
         }
     }

@@ -165,6 +165,14 @@ final class AppFixture implements Launcher, AutoCloseable {
         return send("GET", app, "/");
     }
 
+    /** A GET that is sent again whenever the box gives it back, as an edge does while the slot is still here. */
+    CompletableFuture<HttpResponse<String>> getAsAnEdge(String app, String path) {
+        return send("GET", app, path)
+                .thenCompose(reply -> reply.statusCode() == 503 && tenure.open
+                        ? getAsAnEdge(app, path)
+                        : CompletableFuture.completedFuture(reply));
+    }
+
     FakeRun nextRun() throws InterruptedException {
         return launched.poll(30, SECONDS);
     }

@@ -59,6 +59,17 @@ class OnDemandAppTest {
     }
 
     @Test
+    void aRequestWaitsAtItsEdgeWhileTheLastRunsCommitIsUnsettled() throws Exception {
+        fixture.tenure.saving = true;
+
+        assertThat(refusal(fixture.open().get("shop"))).isEqualTo("bucket-away");
+        assertThat(fixture.runs).isEmpty();
+
+        fixture.tenure.saving = false;
+        assertThat(fixture.get("shop").get().body()).isEqualTo("run 1");
+    }
+
+    @Test
     void anAppThatEndsWhileIdleEarnsNoPauseWhateverItsStatus() throws Exception {
         fixture.open();
         for (int run = 1; run <= 8; run++) {

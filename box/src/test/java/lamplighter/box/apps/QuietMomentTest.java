@@ -2,6 +2,7 @@ package lamplighter.box.apps;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static lamplighter.box.Eventually.eventually;
 import static lamplighter.box.apps.AppFixture.assertStillWaiting;
 import static lamplighter.box.apps.AppFixture.finish;
@@ -33,7 +34,7 @@ class QuietMomentTest {
         var quiet = awaitQuiet(true);
         assertStillWaiting(quiet, ofSeconds(1));
 
-        var nextPoll = fixture.send("GET", "chat", "/poll/18?since=2");
+        var nextPoll = fixture.getAsAnEdge("chat", "/poll/18?since=2");
         assertThat(fixture.get("chat").get().statusCode()).isEqualTo(200);
         assertThat(fixture.get("neighbour").get().statusCode()).isEqualTo(200);
         assertStillWaiting(nextPoll, ofMillis(300));
@@ -78,7 +79,7 @@ class QuietMomentTest {
         var polling = fixture.nextOpen();
         var quiet = awaitQuiet(false);
         Thread.sleep(800);
-        var held = fixture.send("GET", "chat", "/poll");
+        var held = fixture.getAsAnEdge("chat", "/poll");
 
         assertThat(quiet.get()).isFalse();
 
@@ -128,12 +129,20 @@ class QuietMomentTest {
     void aHandoverThatIsCalledOffHoldsNothingBack() throws Exception {
         fixture.open().get("shop").get();
         assertThat(awaitQuiet(true).get()).isTrue();
-        var held = fixture.get("shop");
+        var held = fixture.getAsAnEdge("shop", "/");
         assertStillWaiting(held, ofMillis(300));
 
         fixture.apps.cancelQuiet(fixture.tenure);
 
         assertThat(held.get().body()).isEqualTo("run 1");
+    }
+
+    @Test
+    void aHandoverThatDragsOnLeavesTheWaitingToTheEdge() throws Exception {
+        fixture.open().get("shop").get();
+        assertThat(awaitQuiet(true).get()).isTrue();
+
+        assertThat(refusal(fixture.get("shop").orTimeout(15, SECONDS))).isEqualTo("moving");
     }
 
     @Test

@@ -95,7 +95,7 @@ class RequestGateTest {
                 LONG);
         tenure.saving = true;
 
-        var _ = send("GET", "shop");
+        sendWhileGivenBack("shop");
 
         assertThat(launches.tryAcquire(2, SECONDS)).isFalse();
         tenure.saving = false;
@@ -257,6 +257,14 @@ class RequestGateTest {
 
     private static void assertStillWaiting(CompletableFuture<?> result) {
         assertThatThrownBy(() -> result.get(300, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    }
+
+    private void sendWhileGivenBack(String app) {
+        var _ = send("GET", app).thenAccept(reply -> {
+            if (reply.headers().allValues("Lamplighter-Refused").contains("bucket-away")) {
+                sendWhileGivenBack(app);
+            }
+        });
     }
 
     private static String refusal(CompletableFuture<HttpResponse<String>> reply) {

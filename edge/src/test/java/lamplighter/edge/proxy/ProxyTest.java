@@ -3,6 +3,7 @@ package lamplighter.edge.proxy;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -200,6 +201,36 @@ class ProxyTest implements Routing {
         });
         assertRefused(post().join(), 503, "lease-lapsed");
         assertThat(asked.get()).isBetween(2, 12);
+    }
+
+    @Test
+    void timeThatARequestSpentAtABoxWithoutALeaseCountsAsHeld() throws IOException {
+        start(10, Duration.ofSeconds(1));
+        decision = box("b", 1, exchange -> refuseAfter(1100, exchange, "lease-lapsed"));
+
+        assertRefused(post().join(), 503, "lease-lapsed");
+        assertThat(waiters).isEmpty();
+    }
+
+    @Test
+    void aRequestThatLongAwaitedItsAppsStartStillWaitsForAPlannedMove() throws Exception {
+        start(10, Duration.ofSeconds(5));
+        Decision heir = box("heir", 2, this::serve);
+        decision = box("old", 1, exchange -> {
+            decision = new Decision.Hold(Refusal.MOVING);
+            refuseAfter(5100, exchange, "moving");
+        });
+        var reply = post();
+        Runnable wake = waiters.poll(30, SECONDS);
+        decision = heir;
+        wake.run();
+
+        assertThat(reply.join().body()).isEqualTo("served");
+    }
+
+    private static void refuseAfter(int millis, Exchange exchange, String reason) {
+        var _ = exchange.eventLoop()
+                .schedule(() -> exchange.refuse(SERVICE_UNAVAILABLE, reason, "Not now."), millis, MILLISECONDS);
     }
 
     @Test

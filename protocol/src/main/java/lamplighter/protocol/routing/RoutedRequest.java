@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * afterwards, since a refusal says that no app saw it.
  *
  * <p>A request that was here before its owner was known to be gone waits for the next. One that arrives for a known
- * orphan waits for {@code orphan-wait} only.
+ * orphan waits for {@code orphan-wait} only. The time runs from its arrival, since it may first have waited at a box.
  *
  * <p>A subclass does the I/O, and calls everything here on the one thread that the request belongs to.
  */
 public abstract class RoutedRequest {
+    /** A box keeps a request this long for a handover or for the bucket, and then gives it back: only its edge knows its age. */
+    public static final Duration HELD_AT_A_BOX = Duration.ofMillis(500);
+
     /** The pause before a route that just failed is tried again. It doubles each time. */
     private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
 
@@ -77,6 +80,9 @@ public abstract class RoutedRequest {
 
     /** Starts the request, or starts it again if it was taken back before any of it was sent. */
     public final void route() {
+        if (waitingSince == null) {
+            waitingSince = scheduler().now();
+        }
         act(routing.route(hostname));
     }
 
@@ -91,6 +97,11 @@ public abstract class RoutedRequest {
     protected final void refusedByBox(Refusal refusal) {
         noteReply();
         undeliveredSince = null;
+        if (refusal == Refusal.MOVING) {
+            // Any time before that went to its app's start, and a planned move is to fail no request for being slow to
+            // wake.
+            leaveOutTimeBefore(scheduler().now().minus(HELD_AT_A_BOX));
+        }
         routeAgain(refusal, held.timeout());
     }
 
@@ -99,7 +110,7 @@ public abstract class RoutedRequest {
         if (undeliveredSince == null) {
             undeliveredSince = scheduler().now();
         }
-        Duration heldBefore = waitingSince == null ? Duration.ZERO : undeliveredSince.since(waitingSince);
+        Duration heldBefore = undeliveredSince.since(requireNonNull(waitingSince));
         routeAgain(Refusal.UNREACHABLE, Spans.min(heldBefore.plus(UNDELIVERED_TIMEOUT), held.timeout()));
     }
 
@@ -118,6 +129,7 @@ public abstract class RoutedRequest {
                         Stream.of(requireNonNull(tried).owner().incarnation()))
                 .toList();
         droppedAt = scheduler().now();
+        leaveOutTimeBefore(droppedAt); // An app had it, as it has a long poll.
         route();
         return true;
     }
@@ -126,6 +138,13 @@ public abstract class RoutedRequest {
     protected final @Nullable Duration finish() {
         stopWaiting();
         return waited;
+    }
+
+    /** Once it has been held, the time runs on whatever follows. */
+    private void leaveOutTimeBefore(LocalTick moment) {
+        if (waited == null) {
+            waitingSince = moment.orLater(requireNonNull(waitingSince));
+        }
     }
 
     private void act(Decision decision) {
@@ -189,12 +208,11 @@ public abstract class RoutedRequest {
     /**
      * Routes again when the decision changes, or after the pause.
      *
-     * @param timeout counted from when the request first waited
+     * @param timeout counted from the request's arrival
      */
     private void hold(Decision decision, Refusal reason, Duration timeout, Duration thisPause) {
-        LocalTick now = scheduler().now();
         Duration left =
-                (waitingSince == null ? now : waitingSince).plus(timeout).leftAt(now);
+                requireNonNull(waitingSince).plus(timeout).leftAt(scheduler().now());
         if (left.isZero()) {
             giveUp(reason);
             return;
@@ -208,9 +226,6 @@ public abstract class RoutedRequest {
                 return;
             }
             place = account;
-        }
-        if (waitingSince == null) {
-            waitingSince = now;
         }
         timer.cancel();
         timer = scheduler().after(Spans.min(thisPause, left), this::route);

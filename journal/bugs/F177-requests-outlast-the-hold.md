@@ -1,0 +1,30 @@
+# F177: requests waited 30 to 50 s, where the hold is 25 s
+
+**Found by** two independent tests of the core, in their records of load under random faults. Neither traced it.
+
+**How it showed.** 503 `bucket-away` after 30 to 48 s, and in a ride-out 503 `overloaded` after 48 to 50 s.
+
+**Cause.** An edge counted `--hold-timeout` from when it first held a request, but a box held requests too, on clocks of its own.
+
+| the request waited at its box | until | refused after: before | with the fix |
+|---|---|---|---|
+| for its app's start, which waits until the last run's commit is settled | the lease of 15 s lapsed | 35.6 s | 25.0 s |
+| the same, in a ride-out, where nothing lapses | the 45 s of the queue of starts | 45.0 s | 25.4 s |
+| behind a long poll, in a drain that an outage interrupts | the lapse, or 20 s | 31.7 s | 25.1 s |
+
+Each figure is one run on real processes. The testers' app committed on SIGTERM and slept after 3 s, so the first two rows were common in their runs.
+
+**Fix.** One clock, the edge's, which starts as the request arrives (`RoutedRequest`). A box gives a request back after half a second of waiting for a handover or for a commit, and the edge sends it again.
+So the last try can end half a second after the timeout. Two spans are left out, since neither is a wait for the fleet:
+
+- The wait for an app's start, if a planned move then ends it. A move during a storm of wakes would otherwise fail every request that was over 25 s old.
+- The time that an app had a read which `retry-reads` then takes to the heir. A long poll would otherwise never be retried.
+
+**Weighed.** The edge could send the time that is left, and the box answer with how much of its wait was a wake. That is two new fields, which nodes of 0.4.0 would not send. Giving the request back needs none:
+an edge of 0.4.0 knows both reasons.
+
+**Tests.** `timeThatARequestSpentAtABoxWithoutALeaseCountsAsHeld` and `aRequestThatLongAwaitedItsAppsStartStillWaitsForAPlannedMove` in `ProxyTest`; `QuietMomentTest.aHandoverThatDragsOnLeavesTheWaitingToTheEdge`;
+`OnDemandAppTest.aRequestWaitsAtItsEdgeWhileTheLastRunsCommitIsUnsettled`.
+
+**Cost.** Requests that a longer wait would have saved are refused at 25 s. With a `--drain-timeout` above its default, raise `--hold-timeout` too.
+A request that a move holds crosses to its box up to twice a second, and may go on 0.25 s later than it did. That load was not measured.
