@@ -66,5 +66,28 @@ Half of the writes failing had sealed 14 in 40 spells, and seals none in 40.
 
 **The twelve verdicts had no bound in time**, and kept dead boxes for minutes: see [F159 and F165](F159-twelve-verdicts-keep-dead-boxes.md), which also have the figures of today's rule.
 
+## A throttled box tried too seldom
+
+**Found by** running `StormsTest.anOutageThatEndsInATightThrottle` at other seeds: with 150 boxes on 100 requests a second, a live box was sealed in 2 of 100.
+
+**Cause.** Under a throttle a box beats every 6 s, and its resends backed off to that period. So it had about a dozen tries in a lease, of which the bucket refused two in three.
+
+**Fix.** A throttled beat is sent again within 0.8 s, as it already was once the lease had lapsed (`BeatBackoff`). Where each try is refused at random, a beat takes as many tries however they are spaced.
+It does not apply on a slow bucket, or where the fleet is too large for its budget to afford it.
+
+| simulated, 15 seeds each: gaps between a live box's beats | of 16 s or more, before | after | of 20 s or more, before | after |
+|---|---|---|---|---|
+| 150 boxes on 100 requests a second | 433 | 1 | 6 | 0 |
+| 150 on 40 | 4,849 | 1,435 | 1,989 | 429 |
+| 30 boxes, 80% of writes throttled, 150 spells | 1,560 | 179 | 344 | 24 |
+
+**Weighed.** Giving such a box 30 s or more, and not 20 to 26, would have taken that time from both deadlines.
+
+**Test.** `aThrottleOfMostWritesSeldomOutlastsAStretchedLease`: 17 to 23 lapses in half an hour before, and 0 to 4 after, at five seeds.
+
+**Cost.** 4% more beats landed in the first row, and 18% in the second. A bucket that throttles every write gets 1.7 tries a second from each box some 10 s sooner.
+
+## What is left (open)
+
 **What no rule can remove.** A dead box and one whose every write fails leave the same bucket, and a death must be known in 45 s. So a warden that is lucky throughout can still seal a box that is not.
 Both cases in the last row came in the first 20 s of a spell, in a fleet with few writes to judge by. The box had stopped serving by then, so the harm is one needless failover.

@@ -36,6 +36,9 @@ public final class BucketHealth {
     /** Reads fail, or are throttled, at random, so it takes this many in a row to show an outage. */
     private static final int READS_OF_AN_OUTAGE = 6;
 
+    /** If over half of the latest sixteen tries to read the roster failed, some box goes a whole lease without a read. */
+    private static final int MOST_OF_SIXTEEN = 10;
+
     private double latencyNanos = 50e6;
     private Duration lastLatency = Duration.ZERO;
     /** Of the answers since the last that came in less time than an outage. */
@@ -54,6 +57,9 @@ public final class BucketHealth {
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
     private LocalTick returnedAt = LocalTick.LONG_AGO;
     private LocalTick readsReturnedAt = LocalTick.LONG_AGO;
+    /** One bit for each of the latest tries to read the roster, set until it is answered. */
+    private char rosterTries;
+
     private int readsFailed;
     private int readsThrottled;
     private LocalTick readsThrottledSince = LocalTick.LONG_AGO;
@@ -118,7 +124,7 @@ public final class BucketHealth {
         }
         if (!borrowing.yieldTo(sent, now)) {
             lastingThrottledShare += LASTING_WEIGHT * (1 - lastingThrottledShare);
-            readsChokedAt = choked() && writeThrottledAt.plus(LONGEST_MEMORY).isBefore(now) ? now : readsChokedAt;
+            readsChokedAt = choked() && !throttlesWrites(now) ? now : readsChokedAt;
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
             if (throttledShare > STRAY_REFUSALS) {
                 noteThrottling(now);
@@ -129,6 +135,22 @@ public final class BucketHealth {
     /** No box can resume or claim without the roster, so that is an outage of reads, whichever others are answered. */
     public void rosterUnreadable(LocalTick now) {
         readsReturnedAt = now;
+    }
+
+    /** The roster's reads are counted apart, since a warden's listings may all succeed while most of these fail. */
+    public void rosterAsked(LocalTick now) {
+        if (Integer.bitCount(rosterTries) >= MOST_OF_SIXTEEN && !throttlesWrites(now)) {
+            readsChokedAt = now;
+        }
+        rosterTries = (char) (rosterTries << 1 | 1);
+    }
+
+    public void rosterAnswered() {
+        rosterTries = (char) (rosterTries & ~1);
+    }
+
+    private boolean throttlesWrites(LocalTick now) {
+        return !writeThrottledAt.plus(LONGEST_MEMORY).isBefore(now);
     }
 
     /** One call has failed again and again for that long, whatever became of the others. */
@@ -286,9 +308,9 @@ public final class BucketHealth {
         return readsReturnedAt;
     }
 
-    /** That, or when most reads were last being throttled while no write was. A brown-out throttles both. */
-    public LocalTick readsWereHardAt() {
-        return readsReturnedAt.orLater(readsChokedAt);
+    /** When most reads, or most of the roster's, were last being refused while no write was. A brown-out throttles both. */
+    public LocalTick readsChokedAt() {
+        return readsChokedAt;
     }
 
     /** Why the latest call failed, or null if it was answered. */

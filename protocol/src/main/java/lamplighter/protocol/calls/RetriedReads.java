@@ -25,14 +25,20 @@ public final class RetriedReads {
                 reply);
     }
 
-    /** As {@link #get}, for a read with a deadline: see {@link Backoff#insisting}. */
+    /** As {@link #get}, for a read of the roster, which has a deadline: see {@link Backoff#insisting}. */
     public static Scheduler.Timer insisting(
             Context context, String key, @Nullable ETag known, Duration gap, Consumer<GetResult> reply) {
-        return HedgedRetry.read(
+        return HedgedRetry.<GetResult>read(
                 context,
                 Backoff.usual(context).insisting(context, gap),
-                attempt -> CheckedGet.send(context.bucket(), key, known, attempt),
-                reply);
+                attempt -> {
+                    context.bucketHealth().rosterAsked(context.now());
+                    CheckedGet.send(context.bucket(), key, known, attempt);
+                },
+                result -> {
+                    context.bucketHealth().rosterAnswered();
+                    reply.accept(result);
+                });
     }
 
     /** The object, or null if there is none. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.bucket.ETag;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.cluster.WitnessTerm;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class BeatTable {
     /** The rest of the 45 s is for the stamps' error, and for the seal and the roster to get through. */
     private static final Duration LONGEST_EXCUSE = Duration.ofSeconds(34);
+
+    /** Time for a box to read again after an outage, and to say so in its next beat. */
+    static final Duration CURED_WITHIN = Timings.LONGEST_LEASE.dividedBy(2);
 
     private final Context context;
     private final RosterFollower follower;
@@ -210,6 +214,9 @@ public final class BeatTable {
      * except after an outage.
      */
     LocalTick sparedUntil(ObservedBeat observed) {
+        if (mayAwaitTheRoster(observed)) {
+            return requireNonNull(observed.age).seemsSince(context.now()).plus(LONGEST_EXCUSE);
+        }
         // A box that states the longest lease also beats seldom, so it has had no more tries than the others.
         Duration spared = Spans.max(Timings.LONGEST_LEASE, leaseOf(observed).plus(periodOf(observed)));
         return beatsAreHard() && context.elapsed(context.bucketHealth().readsReturnedAt(), Deadlines.KNOWN_AFTER_OUTAGE)
@@ -225,6 +232,14 @@ public final class BeatTable {
         boolean doubted = context.now().isBefore(sparedUntil(observed));
         return doubted
                 || (beatsAreHard() && context.bucketHealth().refusedWrites().demandVerdicts(context.now()));
+    }
+
+    /** A lapsed box that cannot read the roster says that it is unwell, and stops beating. Its heirs would read no better. */
+    private boolean mayAwaitTheRoster(ObservedBeat observed) {
+        Beat beat = observed.beat();
+        return beat != null
+                && beat.state() == BoxState.UNWELL
+                && !context.elapsed(context.bucketHealth().readsChokedAt(), CURED_WITHIN);
     }
 
     /** A bucket may refuse half of the writes for good. That excuses no box that stays silent while this node's keep landing. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.TreeMap;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.cluster.WitnessTerm;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Turns what the warden has read into the roster's next members. Only the sealed leave (rule 8). */
 public final class MembershipDiff {
     private static final Duration HEARD_WITHIN = Timings.LONGEST_POLL.plusSeconds(2);
-
-    /** Time for a box to read again after an outage, and to say so in its next beat. */
-    private static final Duration CURED_WITHIN = Timings.LONGEST_LEASE.dividedBy(2);
 
     private final Context context;
     private final RosterFollower follower;
@@ -119,8 +117,9 @@ public final class MembershipDiff {
 
     /** A box that cannot read calls itself unwell. It is not to blame if this warden could not read either. */
     private boolean isExcused(BoxState state) {
+        BucketHealth health = context.bucketHealth();
         return state == BoxState.UNWELL
-                && !context.elapsed(context.bucketHealth().readsWereHardAt(), CURED_WITHIN);
+                && !context.elapsed(health.readsReturnedAt().orLater(health.readsChokedAt()), BeatTable.CURED_WITHIN);
     }
 
     /** A joiner that is silent already, or a stray beat from long ago or from before {@code recover}, would only be sealed again. */

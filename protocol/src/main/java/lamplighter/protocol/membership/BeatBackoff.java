@@ -24,8 +24,11 @@ final class BeatBackoff implements Backoff {
     private final Context context;
     private final Duration period;
     private final Supplier<LocalTick> stopsAt;
+    private final boolean mayInsist;
 
-    BeatBackoff(Context context, Duration period, Supplier<LocalTick> stopsAt) {
+    /** @param mayInsist whether the fleet is small enough for every box to resend often */
+    BeatBackoff(Context context, Duration period, Supplier<LocalTick> stopsAt, boolean mayInsist) {
+        this.mayInsist = mayInsist;
         this.context = context;
         this.period = period;
         this.stopsAt = stopsAt;
@@ -48,6 +51,11 @@ final class BeatBackoff implements Backoff {
             return Spans.max(failure == null ? stalled : Duration.ZERO, context.jitter(Spans.min(usual, ONCE_LAPSED)));
         }
         Duration aimed = left.compareTo(LEAST_GAP.multipliedBy(2)) < 0 ? left : left.dividedBy(2);
+        boolean throttled = failure != null && failure.kind() == Failure.Kind.THROTTLED;
+        if (throttled && mayInsist && !context.bucketHealth().isSlow()) {
+            // A throttle refuses at random. Backing off saves it no request, and leaves an unlucky box too few tries.
+            usual = Spans.min(usual, context.jitter(ONCE_LAPSED));
+        }
         return Spans.min(aimed, Spans.min(usual, Spans.max(stalled, period)));
     }
 }

@@ -162,8 +162,8 @@ public final class BeatWriter {
         }
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
-        Backoff backoff = new BeatBackoff(context, period(context.now()), this::renewalDue);
         Duration gap = body.insistence();
+        Backoff backoff = new BeatBackoff(context, period(context.now()), this::renewalDue, gap != null);
         step = HedgedRetry.<PutResult>write(
                 context, gap == null ? backoff : backoff.insisting(context, gap), this::send, _ -> {});
     }

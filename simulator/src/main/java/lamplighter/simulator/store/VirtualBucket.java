@@ -138,7 +138,7 @@ final class VirtualBucket implements Bucket {
                 fail(store.refusalLatency(), FORBIDDEN);
                 return;
             }
-            Failure refusal = store.drawRefusal(call);
+            Failure refusal = store.drawRefusal(call, point);
             if (refusal != null) {
                 fail(store.refusalLatency(), refusal);
                 return;

@@ -28,7 +28,7 @@ public final class VirtualStore {
 
     private static final List<RequestFault> FAULTS = List.of(RequestFault.values());
 
-    private record Refusals(boolean writes, Failure failure, double share) {}
+    private record Refusals(boolean writes, String point, Failure failure, double share) {}
 
     private final World world;
     private final SeededRandom random;
@@ -120,15 +120,20 @@ public final class VirtualStore {
 
     /** For a time it fails that share of the writes, or of the reads, and answers the other kind as usual. */
     public void refuse(Access access, Failure.Kind kind, double share, Duration length) {
+        refuse(access, "", kind, share, length);
+    }
+
+    /** As above, of only those that begin with the point, such as {@code get roster}. */
+    public void refuse(Access access, String point, Failure.Kind kind, double share, Duration length) {
         String reason = kind == Failure.Kind.THROTTLED ? "503 SlowDown" : "503 ServiceUnavailable";
-        refuse(new Refusals(access == Access.WRITE, new Failure(kind, reason), share), length);
+        refuse(new Refusals(access == Access.WRITE, point, new Failure(kind, reason), share), length);
     }
 
     /** For a time it answers every request with {@code NoSuchBucket}, as the S3 client reports that. */
     public void denyTheBucket(Duration length) {
         var failure = new Failure(Failure.Kind.REJECTED, "404 NoSuchBucket", true);
-        refuse(new Refusals(true, failure, 1), length);
-        refuse(new Refusals(false, failure, 1), length);
+        refuse(new Refusals(true, "", failure, 1), length);
+        refuse(new Refusals(false, "", failure, 1), length);
     }
 
     /** For a time the key is listed and can be written, and every read of it gives 404. */
@@ -144,9 +149,9 @@ public final class VirtualStore {
     }
 
     @Nullable
-    Failure drawRefusal(Call call) {
+    Failure drawRefusal(Call call, String point) {
         for (Refusals spell : refusals) {
-            if (spell.writes == (call == Call.PUT || call == Call.DELETE) && random.chance(spell.share)) {
+            if (spell.writes == (call == Call.PUT || call == Call.DELETE) && point.startsWith(spell.point) && random.chance(spell.share)) {
                 return spell.failure;
             }
         }

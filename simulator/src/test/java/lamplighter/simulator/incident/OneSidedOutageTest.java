@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -76,6 +77,18 @@ class OneSidedOutageTest extends Incident {
             assertThat(fleet.runUntil(() -> count(Event.SEALED) > 0, seconds(80)))
                     .isFalse();
         }
+    }
+
+    @Test
+    void aThrottleOfMostWritesSeldomOutlastsAStretchedLease() {
+        open(60, 0);
+        fleet.store().refuse(WRITE, THROTTLED, 0.7, FOR_GOOD);
+        runFor(60);
+        long whileStretching = count(Event.LAPSED);
+
+        runFor(1800);
+
+        assertThat(count(Event.LAPSED) - whileStretching).isLessThan(8);
     }
 
     @Test
@@ -178,6 +191,31 @@ class OneSidedOutageTest extends Incident {
             fleet.store().refuse(READ, kind, 0.9, seconds(300));
             runFor(300);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNAVAILABLE, 0.93, 0", "UNAVAILABLE, 0.85, 10", "THROTTLED, 0.85, 10"})
+    void norWhileAFewOfTheRostersDoAndEveryListing(Failure.Kind kind, double share, int outage) {
+        open(30, 1, 120, Settings.DEFAULT);
+        nothingMovesIn(() -> {
+            fleet.store().goAway(seconds(outage), false);
+            fleet.store().refuse(READ, "get roster", kind, share, seconds(outage + 60));
+            runFor(outage + 60);
+        });
+    }
+
+    @Test
+    void anUnwellBoxThatDiesWhileMostReadsOfTheRosterFailIsSealedInTime() {
+        open(6, 0);
+        BoxMachine box = bystanders().getFirst();
+        IncarnationHistory life = lifeOf(box);
+        box.uplink().delayRequests("get ", FOR_GOOD, FOR_GOOD);
+        runUntil(() -> life.lastBeat().state() == BoxState.UNWELL);
+        fleet.store().refuse(READ, "get roster", UNAVAILABLE, 0.75, FOR_GOOD);
+        runFor(30);
+        box.powerOff();
+
+        assertThat(runUntil(life::isSealed)).isLessThan(40);
     }
 
     @Test

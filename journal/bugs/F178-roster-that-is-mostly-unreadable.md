@@ -1,0 +1,28 @@
+# F178: slots moved when most reads of the roster failed
+
+**Found by** an independent test of the fixes for [F57](F57-read-outage-moves-slots.md) and [F138](F138-unreadable-roster-seals-live-boxes.md).
+
+**How it showed.** 93% of everybody's gets of `roster` failed for 40 s, while listings worked. Up to 6 of 12 hostnames moved as unwell. In the simulator live boxes were sealed too, if an outage had come first.
+
+**Cause.** An unlucky box goes 20 s without a read. It then says that it is unwell, and if its lease has lapsed it stops beating. A warden excused that only after six failed reads in a row, a count that each listing cleared,
+or a read that hung for 10 s, which a lucky one never had.
+
+**Fix.** A node counts its tries to read the roster apart from other reads (`BucketHealth`). For 10 s after ten of the last sixteen have failed, a warden records no box as unwell, and gives a silent box whose last beat says so 34 s.
+A store that throttles writes too is left out, as before. It only delays a seal.
+
+| simulated, 60 s, 40 seeds each | runs in which slots moved: before | after | with a seal: before | after |
+|---|---|---|---|---|
+| 4 boxes, 93% fail, after an outage of 10 s | 22 | 0 | 1 | 0 |
+| 4 boxes, 93% fail | 24 | 0 | 0 | 0 |
+| 30 boxes, 80% fail | 17 | 0 | 0 | 0 |
+| 30 boxes, 85% throttled, after an outage | 40 | 0 | 0 | 0 |
+| 30 boxes, 93% fail, after an outage | 39 | 3 | 31 | 3 |
+
+**Weighed.** Counting this as an outage would stop all seals while it lasts, which is the mistake of [F165](F159-twelve-verdicts-keep-dead-boxes.md).
+
+**What is left.** A lapsed box that reads nothing for 54 s is still sealed, as in the last row. It has been dark for that long, and looks like a dead one, so this is what is left of [F55](F55-throttled-writes-seal-live-boxes.md) too.
+An edge whose own reads all fail for 15 s, while some box's succeed, turns unready until its next read, as its documents say.
+
+**Tests.** `norWhileAFewOfTheRostersDoAndEveryListing` and `anUnwellBoxThatDiesWhileMostReadsOfTheRosterFailIsSealedInTime` in `OneSidedOutageTest`.
+
+**Cost.** While most reads of the roster fail, a box that fails its health check keeps its slots, and the death of an unwell box is known after 34 s and not 7.
