@@ -85,6 +85,7 @@ final class BoxSession {
     private volatile LocalTick leaseUntil = LocalTick.LONG_AGO;
     private volatile LocalTick lastLeaseEnd = LocalTick.LONG_AGO;
     private volatile boolean hasAnswered;
+    private volatile boolean saidLapsed;
     private @Nullable Connection connection;
     private boolean started;
     private LocalTick startedAt = LocalTick.LONG_AGO;
@@ -120,6 +121,11 @@ final class BoxSession {
     /** The latest moment for which the box has ever claimed a lease. Any thread may ask. */
     LocalTick lastLeaseEnd() {
         return lastLeaseEnd;
+    }
+
+    /** Whether the box answers, and says that it has no lease. Any thread may ask. */
+    boolean isLapsed() {
+        return saidLapsed && !silence.isSuspected();
     }
 
     /** Whether the box has given its word, or a first attempt to get it has failed. Any thread may ask. */
@@ -370,6 +376,7 @@ final class BoxSession {
                 lastLeaseEnd = until.orLater(lastLeaseEnd);
             }
             listener.heard(BoxSession.this, word, first);
+            saidLapsed = word.leaseMillis() == 0;
             leaseUntil = until;
             hasAnswered = true;
             // A word that the box sent unasked does not show that anything gets through to it.

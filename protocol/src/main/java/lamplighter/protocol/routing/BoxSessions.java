@@ -2,6 +2,7 @@ package lamplighter.protocol.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class BoxSessions {
     private final Set<String> failedDials = ConcurrentHashMap.newKeySet();
     private final Wardens wardens = new Wardens();
     private Roster roster = Roster.EMPTY;
+    private LocalTick mostHadLeasesAt = LocalTick.LONG_AGO;
     private boolean callsAll;
     private volatile boolean metAll;
 
@@ -80,12 +82,20 @@ final class BoxSessions {
         return pacer.isStrained(now);
     }
 
+    /** For how long over half of the boxes have been saying that they have no lease. */
+    Duration mostLapsedFor(LocalTick now) {
+        return now.since(mostHadLeasesAt);
+    }
+
     void tick(LocalTick now) {
         int owing = 0;
+        int lapsed = 0;
         for (BoxSession session : sessions.values()) {
             session.tick(now);
             owing += session.silence.owesReply() ? 1 : 0;
+            lapsed += session.isLapsed() ? 1 : 0;
         }
+        mostHadLeasesAt = 2 * lapsed > sessions.size() ? mostHadLeasesAt : now;
         pacer.boxesOwingReplies(owing);
         metAll = callsAll && !isMeetingBoxes();
         if (!failedDials.isEmpty()) {

@@ -168,16 +168,18 @@ public final class ControlPlane {
     }
 
     private void tick() {
-        router.watchBucket();
         staleness.review(
                 Spans.max(follower.unanswered(), catalog.unanswered()),
                 catalog.version(),
                 sessions.all().size());
         sessions.tick(context.now());
+        // An edge hardly writes, so only the boxes can show it an outage of writes.
+        Duration outage = Spans.max(follower.unanswered(), sessions.mostLapsedFor(context.now()));
+        router.watchBucket(outage);
         waiters.review();
         if (publisher.isPublished()) {
             if (router.damage() == null) {
-                reach.tick(follower.unanswered());
+                reach.tick(outage);
             }
             demand.passOn(roster());
         }

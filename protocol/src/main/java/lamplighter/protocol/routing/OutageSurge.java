@@ -29,13 +29,12 @@ final class OutageSurge {
     }
 
     /**
-     * @param unanswered for how long a read of the roster has been under way
+     * @param outage for how long the bucket has seemed to be away
      * @param failing the numbers of the members that this edge fails
      */
-    void review(Duration unanswered, Set<Integer> failing) {
-        if (unanswered.compareTo(BucketHealth.OUTAGE) > 0) {
-            ends = ends.orLater(
-                    context.now().plus(Spans.min(LONGEST_SURGE, unanswered.multipliedBy(SURGE_PER_OUTAGE))));
+    void review(Duration outage, Set<Integer> failing) {
+        if (outage.compareTo(BucketHealth.OUTAGE) > 0) {
+            ends = ends.orLater(context.now().plus(Spans.min(LONGEST_SURGE, outage.multipliedBy(SURGE_PER_OUTAGE))));
         }
         failingSince.keySet().retainAll(failing);
         failing.forEach(member -> failingSince.putIfAbsent(member, context.now()));

@@ -125,9 +125,9 @@ final class ReachReporter {
     /**
      * Called after the sessions' own tick.
      *
-     * @param unanswered for how long a read of the roster has been under way
+     * @param outage for how long the bucket has seemed to be away
      */
-    void tick(Duration unanswered) {
+    void tick(Duration outage) {
         if (context.elapsed(readAt, ReachReports.LIFETIME)) {
             verdict = ReachReports.NONE;
         }
@@ -137,7 +137,7 @@ final class ReachReporter {
                 || sessions.all().stream().allMatch(session -> session.wasEverReached() || session.isFailing());
         Set<Integer> allFailing = numbersOf(BoxSession::isFailing);
         failingCount = allFailing.size();
-        surge.review(unanswered, allFailing);
+        surge.review(outage, allFailing);
         Set<Integer> nowFailing = numbersOf(session -> session.isFailing() && mayReport(session));
         if (sessions.isStrained(context.now())) {
             survey = null;

@@ -25,7 +25,7 @@ public final class Router implements Routing {
     /** A box that serves a slot. */
     public record Holder(Member member, long generation) {}
 
-    /** A roster read that has taken this long means that the bucket is away. */
+    /** An outage counts from this length on. */
     private static final Duration BUCKET_AWAY = Duration.ofMillis(1200);
     /** After it returns, boxes get this long to resume. */
     private static final Duration BOXES_RESUME = Duration.ofSeconds(6);
@@ -218,8 +218,12 @@ public final class Router implements Routing {
     /** The box is suspected, or its lease is not known to run. In an outage that is so of every box that still answers. */
     private Decision silent(BoxSession session) {
         boolean mayHaveLease = context.now().isBefore(session.lastLeaseEnd().plus(SEALED_WITHIN));
-        return mayHaveLease && (session.silence.isSuspected() || !isBucketAway())
-                ? new Decision.Hold(Refusal.BOX_SILENT)
+        if (mayHaveLease && (session.silence.isSuspected() || !isBucketAway())) {
+            return new Decision.Hold(Refusal.BOX_SILENT);
+        }
+        // A box that answers is not dead. It either resumes or is sealed, and only then are its hostnames orphans.
+        return session.isLapsed() && !isBucketAway()
+                ? new Decision.Hold(Refusal.LEASE_LAPSED)
                 : unlessBucketAway(Refusal.BOX_SILENT);
     }
 
@@ -231,9 +235,9 @@ public final class Router implements Routing {
         return context.now().isBefore(holdForBucketUntil);
     }
 
-    /** Called on the protocol thread, at each tick. */
-    void watchBucket() {
-        if (follower.unanswered().compareTo(BUCKET_AWAY) > 0) {
+    /** Called on the protocol thread at each tick, with how long the bucket has seemed to be away. */
+    void watchBucket(Duration outage) {
+        if (outage.compareTo(BUCKET_AWAY) > 0) {
             holdForBucketUntil = context.now().plus(BOXES_RESUME);
         }
     }

@@ -151,7 +151,9 @@ public final class VirtualStore {
     @Nullable
     Failure drawRefusal(Call call, String point) {
         for (Refusals spell : refusals) {
-            if (spell.writes == (call == Call.PUT || call == Call.DELETE) && point.startsWith(spell.point) && random.chance(spell.share)) {
+            if (spell.writes == (call == Call.PUT || call == Call.DELETE)
+                    && point.startsWith(spell.point)
+                    && random.chance(spell.share)) {
                 return spell.failure;
             }
         }

@@ -14,7 +14,9 @@ import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.link.Refusal;
 import lamplighter.simulator.check.IncarnationHistory;
+import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,36 @@ class OneSidedOutageTest extends Incident {
         runFor(60);
 
         assertThat(runUntil(() -> !isMember(life))).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', UNAVAILABLE", "'', THROTTLED", "put beats/, UNAVAILABLE"})
+    void requestsWaitThroughAnOutageOfWrites(String point, Failure.Kind kind) {
+        open(6, 1);
+        fleet.store().refuse(WRITE, point, kind, 1, seconds(30));
+        runFor(20);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void theyAreRefusedAsInAnyOutageIfItLasts() {
+        open(6, 1);
+        fleet.store().refuse(WRITE, UNAVAILABLE, 1, FOR_GOOD);
+        runFor(20);
+
+        assertThat(get()).isEqualTo(new Answer.Refused(Refusal.BUCKET_AWAY));
+    }
+
+    @Test
+    void theyWaitForABoxThatIsLongWithoutALeaseThoughTheOthersServe() {
+        open(6, 1);
+        owner().uplink().delayRequests("get ", FOR_GOOD, seconds(27));
+        owner().uplink().cut(seconds(12));
+        fleet.store().goAway(seconds(12), false);
+        runFor(22);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
     @Test
