@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.bucket.ETag;
@@ -128,6 +129,27 @@ public record Binding(
         return new Binding(slot, 0, 0, write, null, 0, null, "first placed", now, new TreeMap<>(), new TreeMap<>());
     }
 
+    /** For a lost one. It starts at the floor, because a store may refuse a generation below that of a corrupt object. */
+    public static Binding replacement(int slot, long floor, String write, StoreTime now) {
+        return new Binding(
+                slot,
+                floor,
+                floor,
+                write,
+                null,
+                0,
+                null,
+                "replaced by recover",
+                now,
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                List.of(),
+                PurgeHistory.of(blank(slot, write, now)).recovered(floor, 0),
+                null);
+    }
+
     /** Empty if the body is corrupt, or is another slot's. */
     public static Optional<Binding> decode(int slot, byte[] body) {
         return Json.decode(body, Binding.class).filter(binding -> binding.slot == slot);
@@ -221,6 +243,17 @@ public record Binding(
         return slot >= roster.slots() && generation <= roster.floor() && (owner != null || !states.isEmpty());
     }
 
+    /**
+     * The generation that this slot has reached, as far as a row of that version is concerned. A recovery lifts the slot above
+     * every floor without carrying out what was ordered below it, so that counts only for the rows that the recovery checked.
+     */
+    public LongUnaryOperator generationReached() {
+        long now = generation;
+        SortedMap<Long, Long> recoveries = PurgeHistory.of(this).recoveries();
+        return version ->
+                recoveries.tailMap(version + 1).values().stream().findFirst().orElse(now);
+    }
+
     /** An owner, past or present, that has left the roster but may still be serving, cut off with its witnesses. */
     public Optional<Owner> rider(Roster roster) {
         return Stream.concat(awaits.stream(), Stream.ofNullable(owner).filter(roster::hasLeft))
@@ -255,7 +288,10 @@ public record Binding(
         var kept = new TreeMap<>(states);
         kept.keySet().removeAll(due.purge().keySet());
         var gone = new TreeMap<>(purged);
-        PurgeHistory history = PurgeHistory.of(this).update(gone, due.purge());
+        PurgeHistory history = PurgeHistory.of(this);
+        if (roster.floor() > 0 && generation <= roster.floor()) {
+            history = history.recovered(roster.floor(), generation);
+        }
         var failures = new TreeMap<>(failedOn);
         failures.keySet().removeAll(due.purge().keySet());
         long next = Math.max(issued(), Math.max(roster.floor(), due.floor())) + 1;
@@ -277,7 +313,7 @@ public record Binding(
                 new TreeMap<>(),
                 failures,
                 unconfirmed,
-                history,
+                history.update(gone, due.purge()),
                 sequence + 1);
     }
 

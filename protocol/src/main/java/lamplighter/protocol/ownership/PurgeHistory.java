@@ -2,10 +2,14 @@ package lamplighter.protocol.ownership;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forgotten the highest version that has left the list
  * @param older the names that were on the list before this was. Their next apps may already have the same user.
+ * @param recoveries by the floor of each recovery, the generation that it found. A restore may have taken any deletion
+ *     after that one from the list.
  */
-public record PurgeHistory(long forgotten, SortedSet<String> older) {
+public record PurgeHistory(
+        long forgotten,
+        SortedSet<String> older,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        SortedMap<Long, Long> recoveries) {
+    private static final int RECOVERIES_KEPT = 4;
     private static final int KEPT = 256;
     private static final int KEPT_BY_OLDER_RELEASES = 32;
 
@@ -33,10 +45,22 @@ public record PurgeHistory(long forgotten, SortedSet<String> older) {
                                 .skip(KEPT_BY_OLDER_RELEASES - 1)
                                 .findFirst()
                                 .orElse(0L),
-                        new TreeSet<>(binding.purged().keySet()));
+                        new TreeSet<>(binding.purged().keySet()),
+                        new TreeMap<>());
     }
 
-    /** Drops the lowest versions from a list that is too long, and adds the due ones. Null while it is empty. */
+    /** Beyond a few, the oldest two become one with the lower generation, which vouches for less. */
+    PurgeHistory recovered(long floor, long found) {
+        var more = new TreeMap<>(recoveries);
+        more.putIfAbsent(floor, found);
+        if (more.size() > RECOVERIES_KEPT) {
+            long oldest = more.pollFirstEntry().getValue();
+            more.put(more.firstKey(), oldest);
+        }
+        return new PurgeHistory(forgotten, older, more);
+    }
+
+    /** Drops the lowest versions from a list that is too long, and adds the due ones. Null while there is nothing to say. */
     @Nullable
     PurgeHistory update(SortedMap<String, Long> list, Map<String, Long> due) {
         long highest = forgotten;
@@ -51,6 +75,6 @@ public record PurgeHistory(long forgotten, SortedSet<String> older) {
         list.putAll(due);
         var stillOlder = new TreeSet<>(older);
         stillOlder.removeIf(app -> due.containsKey(app) || !list.containsKey(app));
-        return list.isEmpty() ? null : new PurgeHistory(highest, stillOlder);
+        return list.isEmpty() && recoveries.isEmpty() ? null : new PurgeHistory(highest, stillOlder, recoveries);
     }
 }

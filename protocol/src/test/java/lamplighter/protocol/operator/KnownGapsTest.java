@@ -15,7 +15,6 @@ import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
-import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -47,26 +46,6 @@ class KnownGapsTest {
         world.runUntil(added::isDone);
 
         Gap.unless(added.isCompletedExceptionally());
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F176-second-restore-hides-a-deletion.md", withExceptions = Gap.class)
-    void aCatalogFromBeforeARecoveryDoesNotGiveADeletedAppsStateToItsSuccessor() {
-        cluster.add("shop.example", null);
-        cluster.startBoxes("a");
-        cluster.commit("shop.example", "former");
-        byte[] binding = world.body(Binding.key(0));
-        world.await(cluster.changes.deleteApp("shop.example"));
-        cluster.add("shop.example", null);
-        byte[] catalog = world.body(CatalogHead.KEY);
-        world.store(Binding.key(0), binding);
-        cluster.recover();
-        cluster.settle();
-
-        world.store(CatalogHead.KEY, catalog);
-        world.erase("catalog/copy");
-
-        Gap.unless(cluster.recover().losses().stream().anyMatch(loss -> loss.contains("shop.example")));
     }
 
     @Test

@@ -471,13 +471,16 @@ final class CatalogDraft {
 
     /**
      * No row of an app starts below the last generation that had the state of a deleted app of its name. So a recovery can
-     * tell from any one of them, whichever others are left, that an older binding's state is not this app's.
+     * tell from any one of them, whichever others are left, that an older binding's state is not this app's. A collection's
+     * floor stands in for the deletions that it has forgotten.
      */
     private long birthFloor(String appName) {
         App app = app(appName);
-        return app == null
-                ? 0
-                : Math.max(app.highestDeleted, app.lowestUndeleted == Long.MAX_VALUE ? 0 : app.lowestUndeleted);
+        if (app != null && app.lowestUndeleted != Long.MAX_VALUE) {
+            return Math.max(app.highestDeleted, app.lowestUndeleted);
+        }
+        GenerationFloor reached = GenerationFloor.in(rowsOf(GenerationFloor.REACHED));
+        return Math.max(app == null ? 0 : app.highestDeleted, reached == null ? 0 : reached.generation());
     }
 
     /** A new app takes the next slot in turn. */

@@ -119,11 +119,11 @@ final class DamagedCatalog {
         return rows;
     }
 
-    /** Adds a row for each other slot that the app of one of those rows was found in. */
-    List<Row> withStrays(List<Row> rows) {
+    /** Adds a row for each other slot that the app of one of those rows has a row or state in, so that its deletion reaches that. */
+    List<Row> withStrays(List<Row> rows, SurvivingState state) {
         var slots = new HashMap<String, Integer>();
         rows.forEach(row -> slots.put(row.app(), row.slot()));
-        Stream<Row> strays = newest.values().stream()
+        Stream<Row> strays = Stream.concat(newest.values().stream(), state.places())
                 .filter(row ->
                         row.status() != Row.Status.DELETED && slots.getOrDefault(row.app(), row.slot()) != row.slot())
                 .map(row -> row.asStray(version))

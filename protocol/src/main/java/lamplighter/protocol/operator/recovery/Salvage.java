@@ -167,20 +167,8 @@ final class Salvage {
                 .thenApply(_ -> open);
     }
 
-    /** It starts at the floor, because a store may refuse a generation below the one that the corrupt object had. */
     private CompletableFuture<Void> replace(int slot, StoreTime now) {
-        var binding = new Binding(
-                slot,
-                floor,
-                floor,
-                context.uniqueId(),
-                null,
-                0,
-                null,
-                "replaced by recover",
-                now,
-                new TreeMap<>(),
-                new TreeMap<>());
+        var binding = Binding.replacement(slot, floor, context.uniqueId(), now);
         return Futures.write(
                         context,
                         binding.replacing(requireNonNull(broken.get(slot)).orElse(null)))
@@ -192,7 +180,7 @@ final class Salvage {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
         stayAbove(catalog.version());
         SurvivingState.Matched matched = state.match(catalog.rows(state));
-        List<Row> rows = catalog.withStrays(matched.rows()).stream()
+        List<Row> rows = catalog.withStrays(matched.rows(), state).stream()
                 .map(row -> row.with(row.status(), floor))
                 .toList();
         var lost = new ArrayList<>(catalog.losses());

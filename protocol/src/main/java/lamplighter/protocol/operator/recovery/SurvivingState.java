@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.ownership.Binding;
 
@@ -23,8 +25,8 @@ import lamplighter.protocol.ownership.Binding;
  * whoever asks for the app by name.
  */
 final class SurvivingState {
-    /** By app, and then by slot: the highest floor of a row that the slot has served. */
-    private final SortedMap<String, SortedMap<Integer, Long>> states = new TreeMap<>();
+    /** By app, and then by slot: {@link Binding#generationReached}. */
+    private final SortedMap<String, SortedMap<Integer, LongUnaryOperator>> states = new TreeMap<>();
 
     /** The catalog version of an app's last deletion that its slot remembers. */
     private final Map<Place, Long> deletions = new HashMap<>();
@@ -40,16 +42,26 @@ final class SurvivingState {
             purges.forEach((app, version) -> deletions.merge(new Place(app, binding.slot()), version, Math::max));
         }
         // An order's floor proves nothing: a command that ran through the restore may have left it.
-        long highestFloor = binding.generation() - 1;
+        LongUnaryOperator reached = binding.generationReached();
         binding.states().keySet().stream()
                 .filter(app -> !ordered.containsKey(app))
                 .forEach(
-                        app -> states.computeIfAbsent(app, _ -> new TreeMap<>()).put(binding.slot(), highestFloor));
+                        app -> states.computeIfAbsent(app, _ -> new TreeMap<>()).put(binding.slot(), reached));
     }
 
     int slotOf(String app, int otherwise) {
-        SortedMap<Integer, Long> slots = states.get(app);
+        SortedMap<Integer, LongUnaryOperator> slots = states.get(app);
         return slots == null || slots.containsKey(otherwise) ? otherwise : slots.firstKey();
+    }
+
+    /** A row for each slot in which an app has state. */
+    Stream<Row> places() {
+        return states.entrySet().stream()
+                .flatMap(app -> app.getValue().keySet().stream().map(slot -> tombstone(app.getKey(), slot)));
+    }
+
+    private static Row tombstone(String app, int slot) {
+        return new Row(app, app, slot, 0, Row.Status.REMOVED, 0);
     }
 
     /** @param rows with the versions that they were stored with, and each app's in one slot */
@@ -58,11 +70,10 @@ final class SurvivingState {
         var doubtful = new ArrayList<String>();
         var stranded = new ArrayList<String>();
         states.forEach((app, slots) -> {
-            List<Row> own = byApp.computeIfAbsent(
-                    app, _ -> List.of(new Row(app, app, slots.firstKey(), 0, Row.Status.REMOVED, 0)));
+            List<Row> own = byApp.computeIfAbsent(app, _ -> List.of(tombstone(app, slots.firstKey())));
             int slot = own.getFirst().slot();
-            Long highestFloor = slots.get(slot);
-            if (highestFloor != null && !belongTo(highestFloor, own)) {
+            LongUnaryOperator reached = slots.get(slot);
+            if (reached != null && !belongTo(reached, own)) {
                 doubtful.add(app);
                 byApp.put(
                         app,
@@ -107,8 +118,8 @@ final class SurvivingState {
      * A catalog that is newer shows a deletion by a floor that the slot has not reached. A deleted row has the last generation
      * that held the state, and a hostname that is added again starts above that.
      */
-    private static boolean belongTo(long highestFloor, List<Row> rows) {
-        Predicate<Row> reached = row -> row.floor() <= highestFloor;
+    private static boolean belongTo(LongUnaryOperator generation, List<Row> rows) {
+        Predicate<Row> reached = row -> row.floor() < generation.applyAsLong(row.version());
         Predicate<Row> deleted = row -> row.status() == Row.Status.DELETED;
         return rows.stream().filter(deleted).allMatch(reached)
                 && rows.stream()

@@ -116,6 +116,84 @@ class MixedBackupTest {
     }
 
     @Test
+    void norOneWhoWasGivenItsNameAndSlotAfterACollection() {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        world.await(cluster.changes.collect(0, Progress.NONE));
+        cluster.add(TestCluster.numbered("filler", 3));
+        cluster.add(SHOP, null);
+        assertThat(cluster.serving(SHOP).slot()).isZero();
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("left with no hostname: " + SHOP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void norWhenASecondRestoreBringsBackTheCatalogFromBeforeARecovery(int recoveries) {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        cluster.add(SHOP, null);
+        Runnable newerCatalog = copy("catalog/");
+        olderBindings.run();
+        for (int i = 0; i < recoveries; i++) {
+            cluster.recover();
+            cluster.settle();
+        }
+        newerCatalog.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(": " + SHOP + ". Each");
+    }
+
+    @Test
+    void norWhenTheFirstRestoreWasOfOneMoment() {
+        List<Runnable> older = List.of(copy("apps/"), copy("catalog/"));
+        deleteShop();
+        cluster.add(SHOP, null);
+        Runnable newerCatalog = copy("catalog/");
+        older.forEach(Runnable::run);
+        assertThat(cluster.recover().losses()).isEmpty();
+        cluster.settle();
+        newerCatalog.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(": " + SHOP + ". Each");
+    }
+
+    @Test
+    void anOldCatalogDoesNotVouchForASlotThatHasLostItsDeletions() {
+        Runnable olderCatalog = copy("catalog/");
+        deleteShop();
+        cluster.add("another.example", SHOP);
+        cluster.powerOff("a");
+        cluster.powerOff("b");
+        world.erase(Binding.key(0));
+        cluster.recover();
+        cluster.startBoxes("c");
+        cluster.commit("another.example", "the second customer's");
+        olderCatalog.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(": " + SHOP + ". Each");
+    }
+
+    @Test
+    void deletingAnAppRemovesStateThatWasFoundOutsideItsSlot() {
+        Runnable bindings = copy("apps/");
+        world.keys("").forEach(world::erase);
+        cluster.recover();
+        cluster.add("first.example", "first");
+        cluster.add(SHOP, SHOP);
+        bindings.run();
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP + " in apps/0");
+        cluster.recover();
+        cluster.settle();
+
+        deleteShop();
+
+        assertThat(Binding.decode(0, world.body(Binding.key(0))).orElseThrow().states())
+                .isEmpty();
+    }
+
+    @Test
     void aCancelledMoveIntoAnAppCastsNoDoubtOnItsSuccessor() {
         for (int i = 0; i < 4; i++) {
             cluster.remove("other0.example");
