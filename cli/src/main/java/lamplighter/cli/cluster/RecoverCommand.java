@@ -2,6 +2,7 @@ package lamplighter.cli.cluster;
 
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
+import lamplighter.protocol.operator.hosts.LostApps;
 import lamplighter.protocol.operator.recovery.Recovery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,13 +12,16 @@ import picocli.CommandLine.Option;
         description = {
             "Makes a restored or damaged bucket safe again.",
             "It fences every box, waits out the longest lease, and raises every generation above any that was issued."
-                    + " Nothing is served for about half a minute; then the boxes rejoin by themselves."
+                    + " Nothing is served for about half a minute; then the boxes rejoin by themselves.",
+            "New hostnames then need a named app until 'apps confirm-lost', since the bucket may have forgotten names."
         },
         footer = "%nExample:%n  lamplighter recover --bucket s3://fleet")
 public final class RecoverCommand extends ReportingCommand {
     private static final String CAVEAT =
             "if the bucket was restored from an older copy, the commits and the changes to hostnames"
                     + " made since then are lost too; it has forgotten them, so they cannot be listed";
+
+    private static final String NEXT = "no new hostname gets a default app yet: " + LostApps.ADVICE;
 
     @Option(
             names = "--none-cut-off",
@@ -33,14 +37,14 @@ public final class RecoverCommand extends ReportingCommand {
                 .put("boxes_fenced", result.boxesFenced())
                 .put("hostnames", result.hostnames());
         result.losses().forEach(json.putArray("losses")::add);
-        json.put("caveat", CAVEAT);
+        json.put("caveat", CAVEAT).put("next", NEXT);
         var text = new StringBuilder("Recovered %s, after fencing %s. Every generation from now on is above %d."
                 .formatted(
                         Words.count(result.hostnames(), "hostname"),
                         Words.count(result.boxesFenced(), "box"),
                         result.floor()));
         result.losses().forEach(loss -> text.append("%nNote: %s.".formatted(loss)));
-        report(json, text.append("%nNote: %s.".formatted(CAVEAT)));
+        report(json, text.append("%nNote: %s.%nNext: %s.".formatted(CAVEAT, NEXT)));
         if (!out().checkError()) {
             forget(result);
         }

@@ -7,8 +7,8 @@ import picocli.CommandLine.Command;
 @Command(
         name = "confirm-lost",
         description = {
-            "Lets new hostnames have default apps again, after a 'recover' that lost part of the catalog.",
-            "A new customer may then get the name of an app that was lost, so first remove what former customers' apps"
+            "Lets new hostnames have default apps again, after a 'recover'.",
+            "A new customer may then get the name of an app that the bucket has forgotten, so after a restore first remove what former customers' apps"
                     + " have left outside the bucket."
         },
         footer = "%nExample:%n  lamplighter apps confirm-lost")

@@ -113,6 +113,11 @@ public record Row(
         return !hostname.startsWith("-");
     }
 
+    /** False for those among them that are about the whole catalog. Their slot means nothing. */
+    public boolean isOfAnApp() {
+        return !app.startsWith("-");
+    }
+
     public boolean isStray() {
         return hostname.startsWith(STRAY);
     }

@@ -12,7 +12,6 @@ import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.fleet.FormatUpgrade;
-import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import org.junit.jupiter.api.Test;
@@ -31,21 +30,6 @@ class KnownGapsTest {
                 throw new Gap();
             }
         }
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F168-lost-bucket-forgets-app-names.md", withExceptions = Gap.class)
-    void aFormerCustomersAppIsNotGivenOutAgainAfterAnEmptyDisk() {
-        cluster.add("shop.example", null);
-        cluster.startBoxes("a");
-        cluster.remove("shop.example");
-        world.keys("").forEach(world::erase);
-        cluster.recover();
-
-        var added = cluster.changes.add(List.of(new Assignment("shop.example", null)), false, Progress.NONE);
-        world.runUntil(added::isDone);
-
-        Gap.unless(added.isCompletedExceptionally());
     }
 
     @Test

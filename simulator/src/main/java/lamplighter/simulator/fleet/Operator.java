@@ -148,6 +148,7 @@ public final class Operator {
             if (succeeded && covered == recoveriesWanted) {
                 recovering = false;
                 fleet.observer().recovering(true);
+                changeHosts("apps confirm-lost", HostChanges::confirmLostApps);
             } else {
                 fleet.world().timeline().after(BEFORE_TRYING_AGAIN, () -> recoverAgain(_ -> {}));
             }

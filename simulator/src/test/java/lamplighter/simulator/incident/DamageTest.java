@@ -100,7 +100,7 @@ class DamageTest extends Incident {
 
         fleet.operator().recover(_ -> {});
         runUntil(() -> !fleet.operator().isRecovering());
-        complete(fleet.operator().add(List.of(new Assignment(SHOP, null)), false));
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, SHOP)), false));
         everythingIsServed();
         assertThat(shop().generation()).isGreaterThan(firstGeneration);
     }

@@ -137,7 +137,7 @@ class SleptThroughRecoveryTest extends Incident {
     }
 
     private void addShopAndExpectNoState() {
-        complete(fleet.operator().add(List.of(new Assignment(SHOP, null)), false));
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, SHOP)), false));
         assertThat(history.binding(0).states()).isEmpty();
         everythingIsServed();
     }

@@ -317,7 +317,7 @@ final class Addition {
                             .formatted(app, app);
         }
         if (assignment.app() == null && draft.exists(LostApps.NAME)) {
-            return "app %s may have been a former customer's, since a recovery lost part of the catalog; %s"
+            return "app %s may have been a former customer's, which the bucket lost before the last recovery; %s"
                     .formatted(app, LostApps.ADVICE);
         }
         return draft.isSplit(app) ? SplitApp.complaint(app) : null;

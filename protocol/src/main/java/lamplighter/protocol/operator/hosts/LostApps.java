@@ -6,8 +6,8 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 
 /**
- * The mark that a recovery leaves when it knows that rows are lost. Among them may be all that kept a former customer's app
- * from a new one, so while the mark stands no default app can be shown to be new, and none is given out.
+ * The mark that every recovery leaves. A bucket that was put back from an older copy has forgotten the apps that were made
+ * since, and shows no sign of that. So while the mark stands no default app can be shown to be new, and none is given out.
  *
  * <p>It is stored as an app without hostnames, under a name that no app can have. Every release keeps such a row.
  */
@@ -16,8 +16,9 @@ public final class LostApps {
 
     public static final Row MARK = new Row(NAME, NAME, 0, Row.NEVER_LIVE, Row.Status.REMOVED, 0);
 
-    public static final String ADVICE = "name each new hostname's app, with --app or the app column; or, once former"
-            + " customers' apps have no data left outside the bucket, run 'lamplighter apps confirm-lost'";
+    public static final String ADVICE = "name each new hostname's app, with --app or the app column; or run"
+            + " 'lamplighter apps confirm-lost', at once if the bucket has forgotten no app, and otherwise once former"
+            + " customers' apps have no data left outside it";
 
     private LostApps() {}
 

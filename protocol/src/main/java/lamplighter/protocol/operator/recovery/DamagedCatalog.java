@@ -59,6 +59,7 @@ final class DamagedCatalog {
         fromCopy = copy.isPresent() && (original == null || copy.get().version() > original.version());
         head = fromCopy ? copy.get() : original;
         tag = found.map(GetResult.Found::tag).orElse(null);
+        keep(LostApps.MARK);
         if (head != null) {
             version = head.version();
             head.log().forEach(this::keep);
@@ -87,7 +88,12 @@ final class DamagedCatalog {
     }
 
     int slotsInUse() {
-        return newest.values().stream().mapToInt(Row::slot).max().orElse(-1) + 1;
+        return newest.values().stream()
+                        .filter(Row::isOfAnApp)
+                        .mapToInt(Row::slot)
+                        .max()
+                        .orElse(-1)
+                + 1;
     }
 
     /** The rows that were found, with each app in one slot and each hostname live at most once. */
@@ -132,7 +138,9 @@ final class DamagedCatalog {
     }
 
     Revision.Totals totals(List<Row> rows, int slots) {
-        long apps = Math.max(rows.stream().map(Row::app).distinct().count(), head == null ? slots : head.apps());
+        long apps = Math.max(
+                rows.stream().filter(Row::isOfAnApp).map(Row::app).distinct().count(),
+                head == null ? slots : head.apps());
         int limit = head == null ? Math.max(slots, CatalogHead.DEFAULT_SLOTS) : head.slotLimit();
         return new Revision.Totals(
                 limit, apps, rows.stream().filter(Row::isLive).count());
@@ -142,8 +150,7 @@ final class DamagedCatalog {
         if (head == null) {
             return List.of("the catalog's head and its copy were lost, and with them the latest changes to hostnames:"
                     + " import your list again, with its app column, and check for removed hostnames that are back."
-                    + " If you had set slots or budget, set them again first"
-                    + (newest.isEmpty() ? "" : ". No default app is given out: " + LostApps.ADVICE));
+                    + " If you had set slots or budget, set them again first");
         }
         if (!lacksRows()) {
             return newest.values().stream().anyMatch(row -> row.version() > head.version())
@@ -156,8 +163,7 @@ final class DamagedCatalog {
                 head.hostnames() - newest.values().stream().filter(Row::isLive).count();
         return List.of((lost > 0 ? lost + " hostnames were" : "some hostnames may have been")
                 + " lost with their pages: import your list again, with its app column, and check for removed hostnames"
-                + " that are back. An app with no hostname and no committed state may be forgotten, so no default app is"
-                + " given out: " + LostApps.ADVICE);
+                + " that are back. An app with no hostname and no committed state may be forgotten");
     }
 
     /** Each family of pages has every row. */
@@ -168,27 +174,16 @@ final class DamagedCatalog {
 
     private CompletableFuture<Void> readPages(Session session, Progress progress) {
         if (head == null) {
-            return readListed(session, progress, _ -> true)
-                    .thenCompose(_ -> readSpares(session, PageRef.slotPages()))
-                    .thenRun(() -> {
-                        // With no row at all it cannot be told from a new or empty bucket.
-                        if (!newest.isEmpty()) {
-                            keep(LostApps.MARK);
-                        }
-                    });
+            return readListed(session, progress, _ -> true).thenCompose(_ -> readSpares(session, PageRef.slotPages()));
         }
         head.pages().forEach(page -> unreadable.put(page.number(), page));
         return read(session, progress, head.pages(), page -> unreadable.remove(page.number()))
                 .thenCompose(_ -> lacksRows()
                         ? readSpares(session, PageRef.slotPages().filter(unreadable::containsKey))
                         : Futures.done())
-                .thenCompose(_ -> {
-                    if (!lacksRows()) {
-                        return Futures.done();
-                    }
-                    keep(LostApps.MARK);
-                    return readListed(session, progress, page -> unreadable.containsKey(page.number()));
-                });
+                .thenCompose(_ -> lacksRows()
+                        ? readListed(session, progress, page -> unreadable.containsKey(page.number()))
+                        : Futures.done());
     }
 
     /** Pages that no head names are a last resort, since they may be out of date, or of a commit that never landed. */

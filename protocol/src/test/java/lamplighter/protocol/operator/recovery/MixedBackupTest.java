@@ -44,6 +44,7 @@ class MixedBackupTest {
         olderBindings.run();
 
         assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
+        world.await(cluster.changes.confirmLostApps());
 
         assertThatThrownBy(() -> cluster.add(SHOP, null)).hasMessageContaining("apps delete");
         deleteShop();
@@ -343,6 +344,7 @@ class MixedBackupTest {
 
         assertThat(cluster.rows()).hasSize(8 + paged + 3000);
         assertThatThrownBy(() -> cluster.add("other0.example", null)).hasMessageContaining("apps delete");
+        world.await(cluster.changes.confirmLostApps());
         cluster.add("unheard-of.example", null);
     }
 
@@ -373,7 +375,7 @@ class MixedBackupTest {
         world.keys(PageRef.PREFIX).forEach(world::erase);
         olderSpares.run();
 
-        assertThat(cluster.recover().losses()).singleElement().asString().contains("apps confirm-lost");
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("lost with their pages");
         cluster.recover();
         cluster.add("other1.example", "other1.example");
         world.await(cluster.changes.collect(0, Progress.NONE));
@@ -384,6 +386,26 @@ class MixedBackupTest {
         assertThat(cluster.add("other0.example", null).added()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAfterAnOldBackupOrAnEmptyDisk(boolean isEmpty) {
+        Runnable backup = isEmpty ? () -> world.keys("").forEach(world::erase) : copy("");
+        cluster.add("former.example", null);
+        cluster.remove("former.example");
+        cluster.powerOff("a");
+        cluster.powerOff("b");
+        backup.run();
+        world.await(Recovery.run(cluster.context, true, Progress.NONE));
+
+        assertThat(cluster.recover().losses()).noneMatch(loss -> loss.contains("slots were missing"));
+
+        cluster.add(SHOP, SHOP);
+        assertThat(cluster.explain(SHOP).rows().getFirst().slot()).isZero();
+        assertThatThrownBy(() -> cluster.add("former.example", null))
+                .hasMessageContaining("former customer")
+                .hasMessageContaining("apps confirm-lost");
+    }
+
     @Test
     void norAfterTheLossOfTheLogWithTheHeadAndItsCopy() {
         cluster.add(TestCluster.numbered("old", 3000));
@@ -391,7 +413,7 @@ class MixedBackupTest {
         cluster.remove("former.example");
         List.of(CatalogHead.KEY, CatalogHead.COPY_KEY).forEach(world::erase);
 
-        assertThat(cluster.recover().losses()).singleElement().asString().contains("apps confirm-lost");
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("its copy were lost");
 
         assertThatThrownBy(() -> cluster.add("former.example", null)).hasMessageContaining("former customer");
     }

@@ -176,6 +176,7 @@ class RecoveryTest {
         assertThat(cluster.recover().hostnames()).isZero();
         assertThat(cluster.admitting(row, Long.MAX_VALUE)).isEmpty();
 
+        world.await(cluster.changes.confirmLostApps());
         world.await(new HostChanges(cluster.context).add(TestCluster.numbered("a", 1), false, Progress.NONE));
         assertThat(cluster.serving(HOSTNAME).generation()).isGreaterThan(generation);
     }

@@ -57,6 +57,7 @@ class RivalRecoveriesTest {
         letTheFirstWin();
         cluster.settle();
         world.await(cluster.changes.deleteApp(SHOP));
+        world.await(cluster.changes.confirmLostApps());
         cluster.add(SHOP, null);
 
         letTheSecondLose();
