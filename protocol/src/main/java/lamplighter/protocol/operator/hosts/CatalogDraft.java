@@ -29,7 +29,7 @@ final class CatalogDraft {
     /** No hostname or app starts with this. */
     private static final String BENEATH = "?";
 
-    /** Nor with this. See {@link #raiseFloor}. */
+    /** Nor with this. See {@link #keepFirstFloor}. */
     private static final String FIRST_FLOOR = "-first-";
 
     /** An app's rows share one slot, unless it is split. Then the last of them in this order says where it is. */
@@ -314,26 +314,20 @@ final class CatalogDraft {
                 version));
     }
 
-    /** Asks at once for all that {@link #raiseFloor} needs for these wildcards. */
-    void needToRaise(List<Row> wildcards) {
-        need(wildcards.stream()
-                .flatMap(row -> Stream.of(row.app(), firstFloorOf(row)))
-                .toList());
+    /** Call it before a row gets another floor. A recovery knows an app's state by its lowest, so a tombstone keeps that. */
+    private void keepFirstFloor(Row row) {
+        if (row.status() != Row.Status.DELETED && row.floor() == requireNonNull(app(row.app())).lowestUndeleted) {
+            String first = FIRST_FLOOR + row.app().replace('.', '-');
+            Row kept = Row.ofApp(held(first), row.app());
+            if (kept == null || kept.status() == Row.Status.DELETED) {
+                put(new Row(first, row.app(), row.slot(), row.floor(), Row.Status.REMOVED, version));
+            }
+        }
     }
 
-    private static String firstFloorOf(Row wildcard) {
-        return FIRST_FLOOR + wildcard.hostname().replace('.', '-');
-    }
-
-    /** The floor that the wildcard began with is kept in a tombstone, by which a recovery knows the app's state. */
     void raiseFloor(Row live, long floor) {
         if (floor > live.floor()) {
-            needToRaise(List.of(live));
-            String first = firstFloorOf(live);
-            Row kept = Row.ofApp(rowsOf(first), live.app());
-            if (kept == null || kept.status() == Row.Status.DELETED) {
-                put(new Row(first, live.app(), live.slot(), live.floor(), Row.Status.REMOVED, version));
-            }
+            keepFirstFloor(live);
             put(new Row(live.hostname(), live.app(), live.slot(), floor, Row.Status.LIVE, version));
         }
     }
@@ -350,6 +344,9 @@ final class CatalogDraft {
         // See FirstRead.
         long floor = needsFenceIn(hostname, app) ? Math.max(highest + 1, birthFloor(app)) : Row.NEVER_LIVE;
         int slot = past == null || fromAnother ? slotOf(app) : past.slot();
+        if (past != null && past.slot() == slot) {
+            keepFirstFloor(past);
+        }
         endMove(hostname);
         if (current != null && fromAnother) {
             put(current.with(Row.Status.REMOVED, version).withMovingTo(app, version));

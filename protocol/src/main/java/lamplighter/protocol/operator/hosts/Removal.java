@@ -109,9 +109,10 @@ final class Removal {
                 .filter(hostname -> isDue(draft, hostname))
                 .sorted()
                 .toList();
-        draft.needToRaise(due.stream()
+        draft.need(due.stream()
                 .map(draft::wildcardOver)
                 .filter(Objects::nonNull)
+                .map(Row::app)
                 .distinct()
                 .toList());
         var round = new Round(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new ArrayList<>());

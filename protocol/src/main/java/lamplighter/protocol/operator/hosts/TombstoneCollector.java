@@ -188,7 +188,7 @@ final class TombstoneCollector {
             draft.drop(plan.asRow(GenerationFloor.PLANNED));
         }
         draft.setFloor(GenerationFloor.REACHED, plan.generation(), covered);
-        return rows.stream().filter(draft::drop).count();
+        return rows.stream().filter(draft::drop).filter(Row::isOfAHostname).count();
     }
 
     /** The tombstones that serve rule 10 alone. An app's rows are all in the page of its name. */
@@ -208,9 +208,7 @@ final class TombstoneCollector {
 
     private static long tombstones(Catalog catalog) {
         return catalog.rows()
-                .filter(row -> !row.isLive()
-                        && !GenerationFloor.isStoredIn(row)
-                        && !row.app().equals(LostApps.NAME))
+                .filter(row -> !row.isLive() && row.isOfAHostname())
                 .count();
     }
 

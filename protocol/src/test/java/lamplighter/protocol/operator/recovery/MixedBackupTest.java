@@ -244,6 +244,32 @@ class MixedBackupTest {
     }
 
     @Test
+    void anAppKeepsItsOnlyHostnameThoughThatCameBackDuringTheCopy() {
+        cluster.commit("other0.example", "moved about");
+        Runnable olderBindings = copy("apps/");
+        cluster.remove(SHOP);
+        cluster.add(SHOP, SHOP);
+        cluster.replace("other0.example", "other1.example");
+        cluster.replace("other0.example", "other0.example");
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).isEmpty();
+
+        assertThat(cluster.state(SHOP)).isEqualTo("the first customer's");
+        assertThat(cluster.state("other0.example")).isEqualTo("moved about");
+    }
+
+    @Test
+    void orWhileNoBoxRan() {
+        cluster.shutDown("a");
+        cluster.shutDown("b");
+        cluster.remove(SHOP);
+        cluster.add(SHOP, SHOP);
+
+        assertThat(cluster.recover().losses()).isEmpty();
+    }
+
+    @Test
     void norWhenItsNameHadBeenDeletedBefore() {
         deleteShop();
         cluster.add(SHOP, null);
