@@ -27,7 +27,7 @@ A backup in which 0.4.0 made the deletion still has no evidence for the third ro
 
 **The second fix was broken too**, by an independent test of it. A new customer who added the old hostname and `www.` beside it overwrote the only deleted row, and `www.` had a floor of 0,
 which vouched for the old state. And a move that a deletion cancelled left a deleted row with another slot's floor, which cast doubt on the name's next app. Now every row of an app
-starts at or above the floors of its name's deleted rows, and of its own lowest. A copy that spans both a deletion and a whole collection still has no evidence.
+starts at or above the floors of its name's deleted rows, and of its own lowest. A copy that spans both a deletion and a whole collection had no evidence until [F176](F176-second-restore-hides-a-deletion.md).
 
 **And a move got past it.** A copy from between the two commits of a move kept the move into an app that `recover` had left without hostnames, and an edge finished it. A reading by an independent tester found that. Such moves are cancelled.
 The exemption for wildcards was [broken as well](F129-raised-wildcard-vouches-for-any-state.md), and is gone.
@@ -40,5 +40,5 @@ exact, but a row's stored form is positional, so that needs a new format, and wo
 
 **Tests.** `MixedBackupTest`: four fail on 0.4.0, three more on the first fix, and three on the second. One checks that a sound copy keeps every app. All four cases and their controls pass.
 
-**Cost.** An app whose only hostname was removed and added back during the copy looks the same as the second row. It is dark until the operator adds it with `--app`.
+**Cost.** An app whose only hostname was removed and added back during the copy looks the same as the second row. It is dark until the operator adds it with `--app`. The fix of F176 ended that.
 An import with an `app` column names the app, so the report must be read before it.
