@@ -2,16 +2,21 @@
 
 **Found by** the manual, which only warned of it.
 
-**Cause.** `AppUser.separate` falls back to root, with a group for each app and no capabilities, when other users cannot execute the program. Apps then cannot read each other's memory or environment, but share root's files.
+**Cause.** `AppUser.separate` fell back to root, with a group for each app and no capabilities, when other users could not execute the program. Apps then could not read each other's memory or environment, but shared root's files.
 
-**Fix.** The box refuses that mode without `--allow-shared-user`, unless its listening address, its advertised address and its store are all on loopback. That covers every box of a fleet of several machines.
+**Fix.** That mode needs `--allow-shared-user`.
+- The first fix refused it unless the box's addresses and its store were all on loopback. That left a fleet on one machine open, though its edge may be public.
+- On loopback an app gets a user of its own all the same. A `ProgramView` covers the closed folder with an empty one, in the run's own mount namespace, and binds the program into it. A box that cannot mount refuses.
 
-**What is open.** A fleet on one machine, all on loopback, still runs such apps as root with a warning, though its edge may be public. The scripts that check earlier releases' fixes from outside
-run such boxes with a cleared environment, and must pass unchanged. No fix can both satisfy them and keep apps apart: three of them have the app write into a folder that is root's alone, beside the box's `--data` and the store's files.
+Other boxes go on refusing: a real program often needs the files beside it, and had better be told so at the start than at the first wake.
 
-**Considered.** Opening the program for the app (`/proc/self/fd/N`), or entering its folder before dropping root, fails for any interpreter that resolves the script's path, and for the files beside it.
-A mount namespace that shows the program's folder to the app's user opens what its owner had closed, and gives no right to write. Mapping root's files there to that user shares them again. None was built.
+| other option | why not |
+|---|---|
+| Refuse on loopback too | The manual's first example would not run from a checkout in root's home, nor would some 45 scripts that check earlier fixes from outside. |
+| Open the program for the app (`/proc/self/fd/N`), or enter its folder before dropping root | Fails for any interpreter that resolves the script's path. |
+| Show the program's whole folder | Opens what its owner had closed. |
+| Map root's files there to the app's user | Shares them again. |
 
-**Tests.** `AppUsersIT.aBoxThatOtherMachinesMayReachDoesNotRunAppsAsRootUnlessAsked`. `open-bugs/K17-apps-run-as-root.cjs` shows the rest, and is expected to fail.
+**Tests.** `AppUsersIT.onLoopbackAnAppGetsAUserOfItsOwnAndOnlyItsProgramFromAClosedFolder`, `orTheBoxRefusesIfItCannotMount` and `aBoxThatOtherMachinesMayReachDoesNotRunAppsAsRootUnlessAsked`.
 
-**Cost.** Such a box must open its program to all users at the upgrade, or be given the flag.
+**Cost.** A box whose apps use other files in a closed folder must open that, or be given the flag. So must five of those outside scripts. A start in a view runs five more small programs; not measured.

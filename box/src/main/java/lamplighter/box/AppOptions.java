@@ -156,11 +156,10 @@ final class AppOptions {
         if (command != null) {
             List.of("prlimit", "setpriv").forEach(tool -> program("util-linux, which --app-command needs", tool));
             program = program("--app-command", command);
-            appUser = appUser(program);
-            if (appUser != null
-                    && appUser.kind() == AppUser.Kind.GROUP_PER_APP
-                    && !allowSharedUser
-                    && !onLoopback.getAsBoolean()) {
+            // A box of a real fleet had better refuse now than find at the first wake that the program needs the files
+            // beside it.
+            appUser = appUser(program, !allowSharedUser && onLoopback.getAsBoolean());
+            if (appUser != null && appUser.kind() == AppUser.Kind.GROUP_PER_APP && !allowSharedUser) {
                 throw new IllegalArgumentException("only root can run " + program + ", so apps would run as root, and"
                         + " could read and change each other's files and the agent's. Let every user enter its folders"
                         + " and execute it, or if the apps are as trusted as root, add --allow-shared-user");
@@ -182,9 +181,9 @@ final class AppOptions {
                 stopTimeout.toMillis()));
     }
 
-    private @Nullable AppUser appUser(String program) throws IOException {
+    private @Nullable AppUser appUser(String program, boolean mayUseView) throws IOException {
         if (Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
-            return user == null ? AppUser.separate(program, userRecords) : AppUser.parse(user, userRecords);
+            return user == null ? AppUser.separate(program, userRecords, mayUseView) : AppUser.parse(user, userRecords);
         }
         if (user != null) {
             throw new IllegalArgumentException("--app-user needs the agent to run as root");

@@ -84,7 +84,7 @@ final class BoxOptions {
 
     @Option(
             names = "--allow-late-freeze",
-            description = "Starts though busy apps could delay the guard, and so run beside their successors.")
+            description = "Starts though apps could delay or evade the guard, and so run beside their successors.")
     private boolean allowLateFreeze;
 
     @Option(
@@ -129,7 +129,7 @@ final class BoxOptions {
             }
             Optional<RunnerSettings> runner = apps.runner(name, identity(), this::isOnLoopback);
             wakes.check(runner.isPresent());
-            runner.ifPresent(this::checkPriority);
+            runner.ifPresent(this::checkFence);
             makeDataFolder();
             return runner;
         } catch (IllegalArgumentException e) {
@@ -150,11 +150,16 @@ final class BoxOptions {
                         .allMatch(address -> address != null && address.isLoopbackAddress());
     }
 
-    private void checkPriority(RunnerSettings runner) {
+    private void checkFence(RunnerSettings runner) {
         if (!allowLateFreeze && runner.cgroup() == null && !Priority.canRaiseGuard()) {
             throw new IllegalArgumentException("Busy apps could keep this box's guard from freezing them in time, and"
                     + " two copies of an app would run. Run the box as root with CAP_SYS_NICE, or under the shipped"
                     + " systemd unit. For a trial, add --allow-late-freeze");
+        }
+        if (!allowLateFreeze && runner.mayLoseProcesses()) {
+            throw new IllegalArgumentException(
+                    "Without seccomp filters, a process could leave its app and run on beside"
+                            + " the next copy. Run the box under the shipped systemd unit. For a trial, add --allow-late-freeze");
         }
     }
 

@@ -39,6 +39,8 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
         SHARED,
         /** Both are the app's own. */
         PER_APP,
+        /** The same, and the program is reached through a {@link ProgramView}. */
+        PER_APP_WITH_VIEW,
         /** Only the group id is the app's own. The user is root, without capabilities. */
         GROUP_PER_APP
     }
@@ -63,11 +65,15 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
         }
     }
 
-    /** The default: a user for each app, unless the program is for root's eyes only. */
-    public static AppUser separate(String program, Path records) throws IOException {
-        for (Kind kind : List.of(Kind.PER_APP, Kind.GROUP_PER_APP)) {
+    /**
+     * The default: a user for each app, unless the program is for root's eyes only.
+     *
+     * @param mayUseView whether to try a {@link ProgramView} before root
+     */
+    public static AppUser separate(String program, Path records, boolean mayUseView) throws IOException {
+        for (Kind kind : List.of(Kind.PER_APP, Kind.PER_APP_WITH_VIEW, Kind.GROUP_PER_APP)) {
             var user = recorded(kind, FIRST_ID, IDS, records);
-            if (user.canRun(program)) {
+            if ((mayUseView || kind != Kind.PER_APP_WITH_VIEW) && user.canRun(program)) {
                 return user;
             }
         }
@@ -98,10 +104,11 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
     }
 
     private boolean canRun(String program) throws IOException {
-        var line = new ArrayList<>(commandLine(uid, NO_GROUPS));
+        var line = new ArrayList<>(commandLine(uid, NO_GROUPS, program));
         line.addAll(List.of("/bin/sh", "-c", "test -x \"$0\"", program));
         var check = new ProcessBuilder(line).redirectError(Redirect.DISCARD);
         check.environment().keySet().retainAll(List.of("PATH"));
+        check.command().addFirst("env"); // A tool that is missing is then a plain no.
         return check.start().onExit().join().exitValue() == 0;
     }
 
@@ -110,18 +117,23 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
         return kind == Kind.GROUP_PER_APP || (kind == Kind.SHARED && uid == 0);
     }
 
+    /** Whether apps get their box's group, and cannot leave it. */
+    boolean keepsBoxGroup() {
+        return HAS_EVERY_GROUP && !(kind == Kind.SHARED && uid == 0);
+    }
+
     /**
      * The start of a command line that executes the rest under that app's ids, for good.
      *
      * @param boxGroup its one supplementary group, unless this is a container that may lack such an id
      */
-    List<String> commandLine(AppLife life, int boxGroup) throws IOException {
+    List<String> commandLine(AppLife life, int boxGroup, String program) throws IOException {
         String groups = HAS_EVERY_GROUP ? "--groups=" + boxGroup : NO_GROUPS;
         if (kind == Kind.SHARED) {
-            return commandLine(uid, groups);
+            return commandLine(uid, groups, program);
         }
         AppIds.Id id = new AppIds(Path.of(records), uid, count).of(life);
-        var line = new ArrayList<>(commandLine(id.value(), groups));
+        var line = new ArrayList<>(commandLine(id.value(), groups, program));
         if (id.isNew()) {
             // The app's own process waits for the disk, since the caller's thread carries every app's requests.
             line.addAll(0, List.of("/bin/sh", "-c", "command -p sync -- \"$0\" && exec \"$@\"", records));
@@ -136,12 +148,13 @@ public record AppUser(Kind kind, int uid, int gid, int count, String records) {
         }
     }
 
-    private List<String> commandLine(int id, String groups) {
-        var line = new ArrayList<>(List.of("setpriv", groups, "--no-new-privs"));
+    private List<String> commandLine(int id, String groups, String program) throws IOException {
+        var line = new ArrayList<>(kind == Kind.PER_APP_WITH_VIEW ? ProgramView.commandLine(program) : List.of());
+        line.addAll(List.of("setpriv", groups, "--no-new-privs"));
         line.addAll(
                 switch (kind) {
                     case SHARED -> List.of("--reuid=" + id, "--regid=" + gid);
-                    case PER_APP -> List.of("--reuid=" + id, "--regid=" + id);
+                    case PER_APP, PER_APP_WITH_VIEW -> List.of("--reuid=" + id, "--regid=" + id);
                     case GROUP_PER_APP -> List.of("--regid=" + id, "--bounding-set=-all", "--inh-caps=-all");
                 });
         return line;

@@ -2,7 +2,6 @@ package lamplighter.box.process;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +97,7 @@ final class CommandRunner implements Runner {
         Process process;
         try (Pipe output = AppOutput.open(run.app())) {
             var builder = new ProcessBuilder(commandLine(run))
-                    .redirectInput(new File("/dev/null"))
+                    .redirectInput(processes.input())
                     .redirectOutput(output.redirect())
                     .redirectErrorStream(true);
             builder.environment().clear();

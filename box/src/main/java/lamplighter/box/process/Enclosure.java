@@ -1,6 +1,8 @@
 package lamplighter.box.process;
 
+import java.io.File;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
@@ -26,11 +28,16 @@ interface Enclosure {
         AppUser user = settings.user();
         return cgroup != null
                 ? new RunCgroups(Path.of(cgroup))
-                : new MarkedProcesses(settings.identity(), user != null && user.isRoot());
+                : new MarkedProcesses(settings.identity(), user != null && user.isRoot(), settings.needsMarkLock());
     }
 
     /** Makes room for a run. Returns the start of a command line that enters it, and then executes the rest. */
     List<String> open(int run) throws IOException;
+
+    /** For the first process of that command line. What it executes reads nothing. */
+    default Redirect input() {
+        return Redirect.from(new File("/dev/null"));
+    }
 
     /** The run's first process has been started, and may not have entered yet. */
     void spawned(Process first, int run);

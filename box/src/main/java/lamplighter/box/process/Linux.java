@@ -19,7 +19,17 @@ import java.util.OptionalLong;
 /** The few system calls that the JDK lacks. The numbers hold on x86-64 and AArch64, from Linux 5.3. One thread only. */
 final class Linux {
     private static final int RLIMIT_NPROC = 6;
-    private static final int RLIMIT_LOCKS = 10;
+    static final int RLIMIT_LOCKS = 10;
+    private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
+    private static final long PRCTL_CALL = IS_ARM ? 167 : 157;
+    private static final long PRLIMIT_CALL = IS_ARM ? 261 : 302;
+    private static final long SECCOMP_CALL = IS_ARM ? 277 : 317;
+    private static final long PR_SET_NO_NEW_PRIVS = 38;
+    private static final long SECCOMP_SET_MODE_FILTER = 1;
+
+    /** Or kernels before 5.16 would slow the apps down with a defence against speculation. */
+    private static final long SECCOMP_FILTER_FLAG_SPEC_ALLOW = 4;
+
     private static final long PIDFD_SEND_SIGNAL = 424;
     private static final long PIDFD_OPEN = 434;
     private static final short POLLIN = 1;
@@ -48,7 +58,7 @@ final class Linux {
             link("prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), Linker.Option.firstVariadicArg(1));
     private static final MethodHandle SYSCALL = link(
             "syscall",
-            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
 
     /** Holds a {@code struct rlimit} or a {@code struct pollfd} for the length of one call. */
@@ -79,7 +89,25 @@ final class Linux {
     void trySetLockLimit(int pid, long limit) {
         struct.setAtIndex(JAVA_LONG, 0, limit);
         struct.setAtIndex(JAVA_LONG, 1, limit);
-        prlimit(pid, RLIMIT_LOCKS, struct, MemorySegment.NULL);
+        syscall(PRLIMIT_CALL, pid, RLIMIT_LOCKS, struct.address(), 0, MarkLock.KEY);
+    }
+
+    /** Puts the calling thread and all that it starts under that seccomp program. False if the kernel refused. */
+    static boolean filterCalls(byte[] instructions) {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment program = arena.allocate(JAVA_LONG, 2);
+            program.set(JAVA_SHORT, 0, (short) (instructions.length / 8));
+            program.setAtIndex(ADDRESS, 1, arena.allocateFrom(JAVA_BYTE, instructions));
+            return syscall(PRCTL_CALL, PR_SET_NO_NEW_PRIVS, 1) == 0
+                    && syscall(
+                                    SECCOMP_CALL,
+                                    SECCOMP_SET_MODE_FILTER,
+                                    SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+                                    program.address(),
+                                    0,
+                                    0)
+                            == 0;
+        }
     }
 
     /** How many processes and threads this one's user may have before it can start no more; empty for any number. */
@@ -246,8 +274,12 @@ final class Linux {
     }
 
     private static long syscall(long number, long first, long second) {
+        return syscall(number, first, second, 0, 0, 0);
+    }
+
+    private static long syscall(long number, long first, long second, long third, long fourth, long fifth) {
         try {
-            return (long) SYSCALL.invokeExact(number, first, second, 0L, 0L);
+            return (long) SYSCALL.invokeExact(number, first, second, third, fourth, fifth);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

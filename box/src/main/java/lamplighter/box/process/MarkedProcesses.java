@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ import lamplighter.box.process.Linux.Signal;
  *
  * <p>A process can lower its limit. {@link EscapedProcesses} finds it by descent, which ends with agent and guard. So the
  * apps of a root agent are also in a group that stands for the box, which they cannot leave. It marks them as leftovers.
+ * Apps that can have no such group run under a {@link MarkLock}.
  */
 final class MarkedProcesses implements Enclosure {
     private static final Pattern LOCK_LIMIT = Pattern.compile("Max file locks +\\S+ +([0-9]{19}) ");
@@ -48,6 +50,12 @@ final class MarkedProcesses implements Enclosure {
     /** For a process that has only the group. No run has this id. */
     private static final int UNKNOWN_RUN = -1;
 
+    /** Under the lock a process cannot mark itself, so it waits for a line that says that it has been. */
+    private static final List<String> AWAIT_MARK = List.of("/bin/sh", "-c", """
+            read -r _ && unset PWD SHLVL && exec "$@" </dev/null
+            echo "the guard could not set the limit on file locks (ulimit -Hx)" >&2 && exit 1
+            """, "sh");
+
     private final Linux linux = new Linux();
     private final long boxBits;
 
@@ -57,7 +65,11 @@ final class MarkedProcesses implements Enclosure {
     private final int group;
     private final boolean appsAreRoot;
 
-    MarkedProcesses(String boxIdentity, boolean appsAreRoot) {
+    private final boolean locksMarks;
+    private boolean locked;
+
+    MarkedProcesses(String boxIdentity, boolean appsAreRoot, boolean locksMarks) {
+        this.locksMarks = locksMarks;
         this.appsAreRoot = appsAreRoot;
         linux.checkSignals();
         boxBits = bitsFor(boxIdentity + ProcessStat.ownNetwork());
@@ -85,18 +97,34 @@ final class MarkedProcesses implements Enclosure {
     /** Without {@code CAP_SYS_RESOURCE}, not even root can raise the limit, as {@code su} and {@code sudo} try to. */
     @Override
     public List<String> open(int run) {
-        var line = new ArrayList<>(List.of("prlimit", "--locks=" + markOf(run) + ":" + markOf(run)));
+        if (locksMarks && !locked) {
+            locked = MarkLock.install(); // The box has refused to start if this fails, unless it was told not to.
+        }
+        var line =
+                new ArrayList<>(locked ? AWAIT_MARK : List.of("prlimit", "--locks=" + markOf(run) + ":" + markOf(run)));
         if (appsAreRoot) {
             line.addAll(List.of("setpriv", "--bounding-set=-sys_resource", "--inh-caps=-sys_resource"));
         }
         return line;
     }
 
-    /** Marks a child that is about to mark itself, so that no sweep can miss it meanwhile. */
+    @Override
+    public Redirect input() {
+        return locked ? Redirect.PIPE : Enclosure.super.input();
+    }
+
+    /** Marks even a child that is about to mark itself, so that no sweep can miss it meanwhile. */
     @Override
     public void spawned(Process first, int run) {
         if (first.isAlive()) {
             takeBack((int) first.pid(), run);
+        }
+        try (var input = first.getOutputStream()) {
+            if (locked && runOf((int) first.pid()).equals(OptionalInt.of(run))) {
+                input.write('\n');
+            }
+        } catch (IOException dead) {
+            // Its exit ends the run.
         }
     }
 

@@ -44,7 +44,17 @@ public record RunnerSettings(
 
     /** The start of a command line that executes the rest as that app's user. In the agent only. */
     public List<String> asAppUser(AppLife life) throws IOException {
-        return user == null ? List.of() : user.commandLine(life, MarkedProcesses.groupOf(identity));
+        return user == null ? List.of() : user.commandLine(life, MarkedProcesses.groupOf(identity), program);
+    }
+
+    /** Whether nothing but a {@link MarkLock} keeps a process of an app from getting away. */
+    boolean needsMarkLock() {
+        return kind == Kind.COMMAND && cgroup == null && (user == null || !user.keepsBoxGroup());
+    }
+
+    /** Whether a process could leave its app, and so outlive agent and guard. */
+    public boolean mayLoseProcesses() {
+        return needsMarkLock() && !MarkLock.isAvailable();
     }
 
     /** Readies the guard's process to watch over these apps, and says how it will. */
@@ -61,6 +71,11 @@ public record RunnerSettings(
                     WARNING,
                     "only root can run " + program + ", so apps can read and change root's files. Once every user"
                             + " can, each app gets a user of its own");
+        } else if (user != null && user.kind() == AppUser.Kind.PER_APP_WITH_VIEW) {
+            LOG.log(
+                    WARNING,
+                    "only root can reach " + program + ", so apps are shown that file, and none beside it. If they"
+                            + " need more, let every user enter its folders");
         }
     }
 

@@ -185,6 +185,22 @@ class GuardedCommandTest {
     }
 
     @Test
+    void childThatIsUnmarkedFromOutsideIsNotLeftRunningByAFreeze() throws Exception {
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, "sleep 60 & echo $! >shop; exec sleep 60")) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
+            eventually("it has begun", () -> pids("shop").size() == 1);
+            var unmark = new ProcessBuilder(
+                    "prlimit", "--locks=100:100", "--pid=" + pids("shop").getFirst());
+            assertThat(unmark.start().waitFor()).isZero();
+
+            fixture.tell(guard -> guard.setLapsed(true));
+
+            eventually("it is frozen or gone", () -> states(pids("shop")).matches("[TZ]?"));
+        }
+    }
+
+    @Test
     void appsRankBelowTheAgentAlsoInSessionsThatTheyBegin() throws Exception {
         try (var fixture = fixture("a")) {
             for (String pid : wake(fixture, 1, "shop")) {

@@ -38,9 +38,9 @@ class AppIdsTest {
     void aNewRecordIsSyncedByTheAppsOwnProcess() throws IOException {
         AppUser user = AppUser.parse("200000+", records);
 
-        assertThat(String.join(" ", user.commandLine(life("shop.test"), 7)))
+        assertThat(String.join(" ", user.commandLine(life("shop.test"), 7, "/bin/sh")))
                 .matches(".* sync .*" + records + " setpriv .*");
-        assertThat(user.commandLine(life("shop.test"), 7)).startsWith("setpriv");
+        assertThat(user.commandLine(life("shop.test"), 7, "/bin/sh")).startsWith("setpriv");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
@@ -27,6 +28,17 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class AppUsersIT {
     /** The default ids of these two start at the same place. */
     private static final List<String> APPS = List.of("app-5404.test", "app-9570.test");
+
+    /** It may read every file, since the checkout may be root's alone. */
+    static final List<String> AS_NOBODY = List.of(
+            "setpriv",
+            "--reuid=54321",
+            "--regid=54321",
+            "--clear-groups",
+            "--inh-caps=+dac_read_search",
+            "--ambient-caps=+dac_read_search");
+
+    private static final List<String> UNASKED = List.of("env", "LAMPLIGHTER_ALLOW_SHARED_USER=");
 
     @TempDir
     Path dir;
@@ -93,15 +105,8 @@ class AppUsersIT {
 
     @Test
     void anAgentThatCannotKeepAppsApartRefusesUnlessAsked() {
-        var asNobody = List.of(
-                "env",
-                "LAMPLIGHTER_ALLOW_SHARED_USER=",
-                "setpriv",
-                "--reuid=54321",
-                "--regid=54321",
-                "--clear-groups",
-                "--inh-caps=+dac_read_search",
-                "--ambient-caps=+dac_read_search");
+        var asNobody = new ArrayList<>(AS_NOBODY);
+        asNobody.addAll(UNASKED);
 
         Daemon box = cluster.boxUnder(asNobody, "a", probe.boxFlags());
 
@@ -151,12 +156,41 @@ class AppUsersIT {
     void aBoxThatOtherMachinesMayReachDoesNotRunAppsAsRootUnlessAsked() throws IOException {
         Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
 
-        Daemon box = cluster.boxUnder(
-                List.of("env", "LAMPLIGHTER_ALLOW_SHARED_USER="), "a", probe.boxFlags("--advertise=box.invalid:7000"));
+        Daemon box = cluster.boxUnder(UNASKED, "a", probe.boxFlags("--advertise=box.invalid:7000"));
 
         await().atMost(PATIENCE).until(() -> !box.process().isAlive());
         assertThat(box.log()).contains("apps would run as root", "add --allow-shared-user");
         assertThat(box.process().exitValue()).isEqualTo(2);
+    }
+
+    @Test
+    void onLoopbackAnAppGetsAUserOfItsOwnAndOnlyItsProgramFromAClosedFolder() throws Exception {
+        assumeTrue(new ProcessBuilder("unshare", "-m", "true").start().waitFor() == 0, "no namespace can be made");
+        Path counter = Files.copy(Probe.EXAMPLE.resolve("counter.py"), dir.resolve("counter.py"));
+        Files.writeString(
+                counter,
+                Files.readString(counter)
+                        .replace(
+                                "\nimport os\n",
+                                "\nimport os\nprint('I am', os.getuid(), os.listdir(os.path.dirname(__file__)), flush=True)\n"));
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
+        Daemon box = cluster.boxUnder(UNASKED, "a", "--app-command=" + counter, Probe.PATH);
+
+        edge.served(APPS.getFirst());
+
+        await().atMost(PATIENCE).until(() -> box.log().contains("I am "));
+        assertThat(box.log()).containsPattern("I am [1-9][0-9]+ \\['counter.py']");
+    }
+
+    @Test
+    void orTheBoxRefusesIfItCannotMount() throws IOException {
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
+        var wrapper = new ArrayList<>(List.of("setpriv", "--bounding-set=-sys_admin"));
+        wrapper.addAll(UNASKED);
+        Daemon box = cluster.boxUnder(wrapper, "a", probe.boxFlags());
+
+        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+        assertThat(box.log()).contains("apps would run as root", "add --allow-shared-user");
     }
 
     private int userOf(String app) {

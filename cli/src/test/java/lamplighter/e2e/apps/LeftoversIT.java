@@ -113,9 +113,28 @@ class LeftoversIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andAlsoIfItsAppCanBeHeldByNoGroup(boolean appIsRoot) throws IOException {
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can change a user");
+        Daemon box = appIsRoot
+                ? cluster.boxUnder(List.of("env", "LAMPLIGHTER_APP_USER=root"), "a", sheddingApp())
+                : cluster.boxUnder(AppUsersIT.AS_NOBODY, "a", sheddingApp());
+        long escaped = shedWhileNobodyLooks(box);
+
+        DriverIT.killAgentAndGuard(box);
+
+        try {
+            Probe.awaitGone(List.of(escaped));
+        } finally {
+            ProcessHandle.of(escaped).ifPresent(ProcessHandle::destroyForcibly);
+        }
+    }
+
     private String[] sheddingApp() throws IOException {
         Path app = script("app", """
-                (until [ -e go ]; do sleep 0.05; done; exec prlimit --locks=9:9 setsid sh -c 'echo $$ >escaped; exec sleep 600') &
+                (until [ -e go ]; do sleep 0.05; done; [ $(id -g) = 0 ] && drop='setpriv --clear-groups'
+                  exec prlimit --locks=9:9 $drop setsid sh -c 'echo $$ >escaped; exec sleep 600') &
                 exec ./probe.py
                 """);
         String[] flags = probe.boxFlags();
