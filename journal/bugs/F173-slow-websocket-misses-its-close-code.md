@@ -1,4 +1,4 @@
-# F173: a WebSocket whose client is behind gets 1006 in a planned move (open)
+# F173: a WebSocket whose client is behind gets 1006 in a planned move
 
 **Found by** an independent test of WebSockets through moves. It is F81's twin, on the box.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Under back-pressure the box has stopped reading in mid-frame. `Reply.goAway` waits for the frame's end without reading on to it, and the connection is cut after 300 ms.
 
-**Left to try.** Read on to the end of that frame.
+**Fix.** The rest of that frame is read however far behind the client is, if it is 1 MiB or less. A larger one must pass by itself. All ten clients got 1012, and the app 1001.
 
-**Test.** `open-bugs/F173-websocket-that-is-behind-gets-no-1012-in-a-move.cjs`, expected to fail.
+**Test.** `GoingAwayTest.theAppGetsItsCloseFrameThoughTheClientIsFarBehind`.
+
+**Cost.** Up to 1 MiB more is held for each such client.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.transport.http.Exchange;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,35 @@ class GoingAwayTest {
             assertThat(close).hasSize(8).startsWith("\u0088\u0082");
             assertThat((close.charAt(6) ^ close.charAt(2)) << 8 | (close.charAt(7) ^ close.charAt(3)))
                     .isEqualTo(1001);
+        }
+    }
+
+    @Test
+    void theAppGetsItsCloseFrameThoughTheClientIsFarBehind() throws Exception {
+        try (var app = openWebSocket()) {
+            // No read ends between two of these frames, but by chance.
+            String frame = "\u0082~\u00ff\u00f1" + "x".repeat(0xfff1);
+            var sent = new AtomicInteger();
+            Thread.startVirtualThread(() -> {
+                try {
+                    while (true) {
+                        app.sendExactly(frame);
+                        sent.incrementAndGet();
+                    }
+                } catch (IOException closed) {
+                    // The test is over.
+                }
+            });
+            int before;
+            do {
+                before = sent.get();
+                Thread.sleep(500);
+            } while (before != sent.get());
+
+            goAway();
+
+            assertThat(app.bytes(2)).isEqualTo("\u0088\u0082");
+            assertThat(client.rest()).endsWith(frame + CLOSE_1012);
         }
     }
 

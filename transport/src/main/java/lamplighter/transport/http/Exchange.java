@@ -385,7 +385,8 @@ public final class Exchange {
     void updateFlow() {
         if (open) {
             if (attempt != null) {
-                attempt.setReading(inbound.channel().isWritable() && !reply.isHeld() && !awaitsTurn);
+                boolean hasRoom = inbound.channel().isWritable() && !awaitsTurn;
+                attempt.setReading((hasRoom || reply.readsAhead()) && !reply.isHeld());
             }
             inbound.updateReading();
         }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * allows it at that moment. While pieces are held the upstream is not read, so at most one read's worth waits here.
  */
 final class Reply {
+    /** Of a WebSocket's last frame: how much may wait in memory for a client that is behind. */
+    private static final int MOST_READ_AHEAD = 1 << 20;
+
     private final Exchange exchange;
     private final Inbound inbound;
     private final boolean oldClient;
@@ -146,8 +149,15 @@ final class Reply {
             }
             exchange.closeAppsWebSocket();
             finish();
+        } else {
+            exchange.updateFlow();
         }
         return true;
+    }
+
+    /** Whether a close frame waits for the rest of a frame, which is then read however far behind the client is. */
+    boolean readsAhead() {
+        return goingAway && frames != null && frames.payloadLeft() <= MOST_READ_AHEAD;
     }
 
     private void finish() {

@@ -74,6 +74,11 @@ final class WebSocketFrames {
         return headerRead == 0 && payloadLeft == 0;
     }
 
+    /** How many bytes the current frame is known to lack. */
+    long payloadLeft() {
+        return payloadLeft;
+    }
+
     /** Whether a close frame may be the next thing sent. */
     boolean canClose() {
         return isBetweenFrames() && !closed;
