@@ -103,9 +103,19 @@ public final class EmbeddedBox implements AutoCloseable {
     /**
      * Hands every app over to other boxes and leaves the fleet. It gives up after about two and a half minutes, or 15 s
      * after an app has called {@link System#exit}. What is left then moves when the lease has run out.
+     *
+     * <p>The handover waits for an app's {@code open}, handlers and {@code close}, so called from one of them it only begins.
      */
     @Override
-    public synchronized void close() {
+    public void close() {
+        if (launcher.isCalledByARun()) {
+            Thread.ofPlatform().daemon(false).name("close").start(this::handOver);
+        } else {
+            handOver();
+        }
+    }
+
+    private synchronized void handOver() {
         if (!closed) {
             closed = true;
             CompletableFuture<Boolean> drained = agent.drain();

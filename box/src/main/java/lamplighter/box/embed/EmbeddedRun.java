@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EmbeddedRun {
     private static final int BACKLOG = 1024;
+    private static final String EXIT = "java.lang.Runtime.exit";
 
     static {
         // Otherwise the JDK's server makes a small reply wait 40 ms for an acknowledgement.
@@ -64,12 +66,35 @@ final class EmbeddedRun {
      * wait for any thread's, as for a job of its own.
      */
     boolean isExiting() {
-        return Stream.concat(
-                        threads.stream().map(Thread::getStackTrace),
-                        overdue.isDone() ? Thread.getAllStackTraces().values().stream() : Stream.empty())
+        return isIn(threads.stream().map(Thread::getStackTrace).toList(), EXIT)
+                || (overdue.isDone() && isAnyThreadExiting());
+    }
+
+    /** Virtual threads cannot be listed. But if the JVM is shutting down and no platform thread runs the hooks, one of them does. */
+    private static boolean isAnyThreadExiting() {
+        boolean shuttingDown = isShuttingDown();
+        var stacks = Thread.getAllStackTraces().values();
+        return isIn(stacks, EXIT) || (shuttingDown && !isIn(stacks, "java.lang.Shutdown.runHooks"));
+    }
+
+    private static boolean isShuttingDown() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(new Thread());
+            return false;
+        } catch (IllegalStateException tooLate) {
+            return true;
+        }
+    }
+
+    private static boolean isIn(Collection<StackTraceElement[]> stacks, String method) {
+        return stacks.stream()
                 .flatMap(Stream::of)
-                .anyMatch(frame -> frame.getClassName().equals(Runtime.class.getName())
-                        && frame.getMethodName().equals("exit"));
+                .anyMatch(frame -> method.equals(frame.getClassName() + "." + frame.getMethodName()));
+    }
+
+    /** Whether the run cannot end before the calling thread has returned to it. */
+    boolean isCaller() {
+        return threads.contains(Thread.currentThread());
     }
 
     /** Returns why the run ended. Call it on a thread of its own. */

@@ -86,6 +86,10 @@ final class InProcessLauncher implements Launcher {
         return runs.values().stream().anyMatch(EmbeddedRun::isExiting);
     }
 
+    boolean isCalledByARun() {
+        return runs.values().stream().anyMatch(EmbeddedRun::isCaller);
+    }
+
     @Override
     public boolean readsChunks() {
         return true;

@@ -95,7 +95,10 @@ class LibraryIT {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"System.exit(1)", "java.util.concurrent.CompletableFuture.runAsync(() -> System.exit(1)).join()"
+            strings = {
+                "System.exit(1)",
+                "java.util.concurrent.CompletableFuture.runAsync(() -> System.exit(1)).join()",
+                "java.util.concurrent.CompletableFuture.runAsync(() -> System.exit(1), Thread::startVirtualThread).join()"
             })
     void anAppThatCallsExitIsServedElsewhereWithinAMinute(String handler) throws IOException {
         try (var cluster = Cluster.start(dir)) {
@@ -116,6 +119,33 @@ class LibraryIT {
                         .until(() -> get(edge, "shop.test", "/").startsWith("HTTP/1.1 200"));
 
                 assertThat(host.exitValue()).isEqualTo(1);
+            } finally {
+                host.destroyForcibly();
+            }
+        }
+    }
+
+    @Test
+    void soIsOneWhoseHandlerClosesTheBox() throws IOException {
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("cluster", "set", "rebalance=off");
+            cluster.ok("hosts", "add", "shop.test");
+            Daemon edge = cluster.edge("e");
+            Process host = host(cluster, """
+                    var box = new java.util.concurrent.CompletableFuture<AutoCloseable>();
+                    box.complete(builder.start(app -> exchange -> {
+                        exchange.sendResponseHeaders(202, -1);
+                        ((lamplighter.box.embed.EmbeddedBox) box.join()).close();
+                    }));
+                    """);
+            try {
+                cluster.awaitSettled(1);
+                cluster.box("b");
+                cluster.awaitSettled(2);
+
+                await().atMost(Duration.ofSeconds(60))
+                        .ignoreExceptions()
+                        .until(() -> get(edge, "shop.test", "/").startsWith("HTTP/1.1 200"));
             } finally {
                 host.destroyForcibly();
             }
