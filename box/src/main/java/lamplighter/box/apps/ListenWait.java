@@ -2,6 +2,7 @@ package lamplighter.box.apps;
 
 import io.netty.channel.ConnectTimeoutException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler.Timer;
@@ -25,18 +26,31 @@ final class ListenWait {
     private final TrafficThread traffic;
     private final int run;
     private final boolean hasListened;
+    private final BooleanSupplier isFinishing;
     private final Runnable listens;
     private final Consumer<Duration> timedOut;
     private Timer deadline = Timer.NONE;
+    private LocalTick finishingAt = LocalTick.LONG_AGO;
     private boolean lapsed;
     private boolean over;
 
-    /** The time limit begins with {@link #setLapsed}. */
-    ListenWait(OnDemandApp.Host host, int run, boolean hasListened, Runnable listens, Consumer<Duration> timedOut) {
+    /**
+     * The time limit begins with {@link #setLapsed}.
+     *
+     * @param isFinishing whether the run still has requests to answer, as a server has that is closing in order
+     */
+    ListenWait(
+            OnDemandApp.Host host,
+            int run,
+            boolean hasListened,
+            BooleanSupplier isFinishing,
+            Runnable listens,
+            Consumer<Duration> timedOut) {
         this.host = host;
         traffic = host.traffic();
         this.run = run;
         this.hasListened = hasListened;
+        this.isFinishing = isFinishing;
         this.listens = listens;
         this.timedOut = timedOut;
     }
@@ -81,13 +95,17 @@ final class ListenWait {
             return;
         }
         Duration age = traffic.now().since(since);
+        if (age.compareTo(host.startTimeout()) < 0 && isFinishing.getAsBoolean()) {
+            finishingAt = traffic.now();
+        }
         if (isListening) {
             cancel();
             listens.run();
         } else if (lapsed) {
             traffic.after(LONGEST_POLL, () -> poll(address));
-        } else if (hasListened && age.compareTo(RELISTEN_TIMEOUT) > 0) {
-            timeOut(RELISTEN_TIMEOUT);
+        } else if (hasListened
+                && since.orLater(finishingAt).plus(RELISTEN_TIMEOUT).isBefore(traffic.now())) {
+            timeOut(age);
         } else {
             Duration pause = Spans.min(LONGEST_POLL, Spans.max(SHORTEST_POLL, age.dividedBy(POLLS_PER_AGE)));
             traffic.after(pause, () -> poll(address, since));

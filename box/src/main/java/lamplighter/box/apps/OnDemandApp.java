@@ -202,9 +202,14 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     private ListenWait awaitListening() {
         state = State.WAKING;
-        listenWait = new ListenWait(host, run, hasListened, this::listens, this::failToListen);
+        listenWait =
+                new ListenWait(host, run, hasListened, this::hasRepliesToFinish, this::listens, this::failToListen);
         listenWait.setLapsed(lapsed);
         return listenWait;
+    }
+
+    private boolean hasRepliesToFinish() {
+        return forwarded.stream().anyMatch(request -> request.hasReachedApp() && !request.isReopenedByClient());
     }
 
     private void cancelListenWait() {

@@ -3,6 +3,7 @@ package lamplighter.box.apps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static lamplighter.box.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -95,6 +97,19 @@ final class AppFixture implements Launcher, AutoCloseable {
             server.start();
             traffic.execute(() ->
                     listener.started(id, "127.0.0.1:" + server.getAddress().getPort()));
+        }
+
+        /** Takes no more connections, and goes on with the requests that it has. */
+        void stopListening() throws Exception {
+            int address = server.getAddress().getPort();
+            Thread.startVirtualThread(() -> server.stop(600));
+            eventually("it refuses connections", () -> {
+                try (var _ = new Socket(InetAddress.getLoopbackAddress(), address)) {
+                    return false;
+                } catch (IOException refused) {
+                    return true;
+                }
+            });
         }
 
         /** Returns once the box has been told. */

@@ -43,6 +43,20 @@ class OnDemandAppTest {
     }
 
     @Test
+    void anAppThatHasStoppedListeningMayFinishItsRequests() throws Exception {
+        var slow = fixture.open().send("POST", "shop", "/poll");
+        var inHand = fixture.nextOpen();
+        fixture.nextRun().stopListening();
+
+        var next = fixture.get("shop");
+        assertStillWaiting(slow, ofSeconds(3));
+        AppFixture.finish(inHand, "done");
+
+        assertThat(slow.get().body()).isEqualTo("done");
+        assertThat(next.get().body()).isEqualTo("run 2");
+    }
+
+    @Test
     void aLapseGivesWaitingRequestsBackAndDoesNotUseUpTheStartTimeout() throws Exception {
         fixture.listensAtOnce = false;
         fixture.startTimeout = ofSeconds(2);
