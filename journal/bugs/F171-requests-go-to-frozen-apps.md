@@ -1,4 +1,4 @@
-# F171: a driver's box gives requests to apps that it has frozen (open)
+# F171: a driver's box gives requests to apps that it has frozen
 
 **Found by** an independent test of the drivers' fixes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The guard freezes the apps by the time to freeze before the lease ends, and the agent admits requests until the end.
 
-**Left to try.** Turn requests away as `lease-lapsed` once less than that time is left. `OnDemandApp.serve` already works it out.
+**Fix.** The guard tells the agent when it freezes, and for the apps the lapse begins then. Requests go back to the edge as `lease-lapsed`, and the clocks for starts and hangs stand still, which they had not.
+With 48 apps, none of 844 requests failed.
 
-**Test.** `open-bugs/F171-requests-are-given-to-a-drivers-frozen-apps.cjs`, expected to fail.
+**Test.** `DriverIT.aRequestThatComesWhileTheAppsAreFrozenAndTheLeaseStillRunsWaitsForTheHeir`.
+
+**Cost.** Streams close at the freeze, even if the lease is then renewed in time.

@@ -1,4 +1,4 @@
-# F172: one wake in a short outage freezes all of a driver's apps (open)
+# F172: one wake in a short outage freezes all of a driver's apps
 
 **Found by** an independent test of the fix for [F145](F145-short-outage-freezes-a-drivers-apps.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** That app begins a new round, which brings the freeze forward in a lease that cannot grow. `GuardedApps.couldFreezeOneMore` lets it start as long as the freeze would still fit.
 
-**Left to try.** Have such a start wait for a beat that states the longer lease.
+**Fix.** The guard asks for a lease with room for one app more than it has, so a single wake needs no longer one. A further start that begins a round waits until a beat with that room has been stored. In the same run nothing was frozen, and the 17th app got 200.
 
-**Test.** `open-bugs/F172-wake-in-a-short-outage-freezes-every-app.cjs`, expected to fail.
+**Test.** `GuardedAppsTest.startThatBringsTheFreezeForwardWaitsForABeatWithRoomWhichIsAskedForInAdvance`.
+
+**Cost.** A box whose last round is just full fails over 1.4 s later, or 2.1 s if that is its first. In a burst of wakes each round can wait for a beat.

@@ -40,6 +40,7 @@ public final class HostedApps implements Apps {
     private volatile boolean unreachable;
     private volatile List<AppLoad> load = List.of();
     private boolean surveying;
+    private boolean lapsed;
 
     /** @param guard null if the apps run inside this process */
     public HostedApps(
@@ -53,6 +54,9 @@ public final class HostedApps implements Apps {
         this.traffic = traffic;
         this.guard = guard;
         this.metrics = metrics;
+        if (guard != null) {
+            guard.whenFrozenChanges(this::tellAppsOfLease);
+        }
     }
 
     public int appsAwake() {
@@ -67,6 +71,11 @@ public final class HostedApps implements Apps {
 
     boolean isHalted() {
         return halted;
+    }
+
+    /** As {@link GuardLink#isFrozen}. */
+    boolean isFrozen() {
+        return guard != null && guard.isFrozen();
     }
 
     SlotApps slotApps(Tenure tenure) {
@@ -177,6 +186,13 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void roomStated(Duration freezeTime) {
+        if (guard != null) {
+            guard.roomStated(freezeTime);
+        }
+    }
+
+    @Override
     public void setRidesOut(boolean ridesOut) {
         if (guard != null) {
             guard.setRidesOut(ridesOut);
@@ -193,11 +209,20 @@ public final class HostedApps implements Apps {
         setLapsed(false);
     }
 
-    private void setLapsed(boolean lapsed) {
+    private void setLapsed(boolean isLapsed) {
         if (guard != null) {
-            guard.setLapsed(lapsed);
+            guard.setLapsed(isLapsed);
         }
-        traffic.execute(() -> List.copyOf(appsBySlot.values()).forEach(slotApps -> slotApps.setLapsed(lapsed)));
+        traffic.execute(() -> {
+            lapsed = isLapsed;
+            tellAppsOfLease();
+        });
+    }
+
+    /** For the apps, a lapse begins when they are frozen. */
+    private void tellAppsOfLease() {
+        boolean cannotRun = lapsed || isFrozen();
+        List.copyOf(appsBySlot.values()).forEach(slotApps -> slotApps.setLapsed(cannotRun));
     }
 
     @Override

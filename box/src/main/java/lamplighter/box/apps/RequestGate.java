@@ -56,6 +56,11 @@ public final class RequestGate implements Handler {
             turnAway(exchange, Refusal.MOVING.text());
             return;
         }
+        // A frozen app would not read the request, and yet it could no longer go to the next owner.
+        if (apps.isFrozen()) {
+            turnAway(exchange, Refusal.LEASE_LAPSED.text());
+            return;
+        }
         Shares.Place place = places.take(app);
         if (place == null) {
             turnAway(exchange, Answers.OVERLOADED);

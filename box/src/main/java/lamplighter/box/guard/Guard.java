@@ -61,6 +61,7 @@ final class Guard implements Runner.Listener {
         switch (order) {
             case ToGuard.Setup setup -> setUp(setup.runner());
             case ToGuard.Lease lease -> follow(lease);
+            case ToGuard.Room(long millis) -> apps().setRoom(Duration.ofMillis(millis));
             case ToGuard.Lapse lapse -> apps().setLapsed(lapse.lapsed());
             case ToGuard.Start start -> apps().start(start.run());
             case ToGuard.Stop stop -> apps().stop(stop.run());

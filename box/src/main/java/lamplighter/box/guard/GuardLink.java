@@ -8,6 +8,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.box.process.SecondFreeze;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -37,19 +39,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GuardLink {
     private static final Duration PING_GAP = Duration.ofMillis(500);
+
+    /** A stall is found out within this and {@link #SILENCE_WHEN_DUE}, and the lease has a second for that. */
+    private static final Duration DRIVERS_PING_GAP = Duration.ofMillis(125);
+
     private static final Duration DEATH_POLL = Duration.ofMillis(2);
 
     /** Counted in pings, not in time, so that a pause of the whole machine is not held against the guard. */
-    private static final int MOST_PINGS_UNANSWERED = 6;
+    private static final Duration SILENCE = Duration.ofSeconds(3);
 
     /** Once its freeze is due. Two cannot call a driver for one app, so the agent must be rid of the guard first. */
-    private static final int MOST_PINGS_UNANSWERED_WHEN_DUE = 1;
+    private static final Duration SILENCE_WHEN_DUE = Duration.ofMillis(500);
+
+    private static final Duration DUE_AFTER_LEASE = Duration.ofSeconds(2);
 
     private final Process process;
     private final GuardPipe<ToGuard> pipe;
     private final @Nullable RunnerSettings runner;
     private final Scheduler scheduler;
     private final Map<Integer, Entry> runs = new ConcurrentHashMap<>();
+    private final Set<Integer> startedRuns = new HashSet<>();
     private final @Nullable SecondFreeze secondFreeze;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<String> lost = new CompletableFuture<>();
@@ -62,6 +71,7 @@ public final class GuardLink {
     private volatile LocalTick leaseEnd = LocalTick.LONG_AGO;
     private volatile ToAgent.Outlook outlook;
     private volatile Runnable troubleChanged = () -> {};
+    private volatile Runnable frozenChanged = () -> {};
     private volatile @Nullable String incarnation;
 
     private record Entry(
@@ -73,7 +83,7 @@ public final class GuardLink {
         this.runner = runner;
         this.scheduler = scheduler;
         long freezeMillis = runner == null ? 0 : runner.kind().freezeTime().toMillis();
-        outlook = new ToAgent.Outlook(freezeMillis, freezeMillis, Integer.MAX_VALUE, null);
+        outlook = new ToAgent.Outlook(freezeMillis, freezeMillis, Integer.MAX_VALUE, false, null);
         if (runner != null && runner.kind() == RunnerSettings.Kind.COMMAND) {
             Orphans.adoptAsAgent(scheduler);
             secondFreeze = new SecondFreeze(runner);
@@ -129,6 +139,24 @@ public final class GuardLink {
         boolean fits = now.freezeMillis()
                 <= FreezeTiming.toFreeze(FreezeTiming.MOST_RUNS_RIDING).toMillis();
         return driverRidesOut && fits ? FreezeTiming.WANTED_RIDING : Duration.ofMillis(now.wantedMillis());
+    }
+
+    /** A beat has been stored whose lease was made for that {@link #wantedFreezeTime}. */
+    public void roomStated(Duration wanted) {
+        if (runner != null && runner.kind() == RunnerSettings.Kind.DRIVER) {
+            // A box that rides out outages takes no more apps than its lease always has room for.
+            pipe.send(new ToGuard.Room((driverRidesOut ? Timings.LONGEST_LEASE : wanted).toMillis()));
+        }
+    }
+
+    /** Whether it is freezing the apps, or has. Under a driver that is seconds before the lease ends. */
+    public boolean isFrozen() {
+        return outlook.frozen();
+    }
+
+    /** The listener is called on the scheduler. */
+    public void whenFrozenChanges(Runnable listener) {
+        frozenChanged = listener;
     }
 
     public int mostRuns() {
@@ -233,10 +261,13 @@ public final class GuardLink {
         switch (message) {
             case ToAgent.Alive _ -> ready.complete(null);
             case ToAgent.Outlook next -> {
-                String before = trouble();
+                ToAgent.Outlook before = outlook;
                 outlook = next;
-                if (!Objects.equals(before, next.trouble())) {
+                if (!Objects.equals(before.trouble(), next.trouble())) {
                     troubleChanged.run();
+                }
+                if (before.frozen() != next.frozen()) {
+                    scheduler.execute(frozenChanged);
                 }
             }
             case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
@@ -263,12 +294,13 @@ public final class GuardLink {
     private void ping(int unanswered) {
         pinging = !runs.isEmpty() && !lost.isDone();
         boolean due = isDriversFreezeDue();
-        if (pinging && unanswered >= (due ? MOST_PINGS_UNANSWERED_WHEN_DUE : MOST_PINGS_UNANSWERED)) {
+        Duration gap = secondFreeze == null ? DRIVERS_PING_GAP : PING_GAP;
+        if (pinging && unanswered >= (due ? SILENCE_WHEN_DUE : SILENCE).dividedBy(gap)) {
             lose("its guard stopped answering" + (due ? " when its freeze was due" : ""));
         } else if (pinging) {
             heard = false;
             pipe.send(new ToGuard.Ping());
-            scheduler.after(PING_GAP, () -> ping(heard ? 0 : unanswered + 1));
+            scheduler.after(gap, () -> ping(heard ? 0 : unanswered + 1));
         }
     }
 
@@ -277,7 +309,7 @@ public final class GuardLink {
         LocalTick now = scheduler.now();
         return secondFreeze == null
                 && leaseEnd.isBefore(now.plus(freezeTime()))
-                && now.isBefore(leaseEnd.plus(PING_GAP.multipliedBy(4)));
+                && now.isBefore(leaseEnd.plus(DUE_AFTER_LEASE));
     }
 
     private void lose(String why) {
@@ -304,10 +336,12 @@ public final class GuardLink {
             return;
         }
         Runner own = runner.newRunner(scheduler, reports);
-        for (Entry entry : List.copyOf(runs.values())) {
-            own.adopt(entry.run());
-            own.kill(entry.run().id());
-        }
+        own.awaitTurn(() -> {
+            for (Entry entry : List.copyOf(runs.values())) {
+                own.adopt(entry.run(), startedRuns.contains(entry.run().id()));
+                own.kill(entry.run().id());
+            }
+        });
     }
 
     private final class Reports implements Runner.Listener {
@@ -315,6 +349,7 @@ public final class GuardLink {
         public void started(int run, String address) {
             Entry entry = runs.get(run);
             if (entry != null) {
+                startedRuns.add(run);
                 entry.listener().started(run, address);
             }
         }
@@ -322,6 +357,7 @@ public final class GuardLink {
         @Override
         public void gone(int run, Ending ending) {
             Entry entry = runs.remove(run);
+            startedRuns.remove(run);
             if (entry != null) {
                 entry.listener().gone(run, ending);
                 entry.questions().forEach(question -> question.accept(false));

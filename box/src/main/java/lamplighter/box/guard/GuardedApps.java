@@ -13,6 +13,7 @@ import java.util.function.Function;
 import lamplighter.box.process.Ending;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The guard's rule: an app runs only while the last lease that the agent reported has time left.
  *
  * <p>The guard starts every app itself, so there is no moment at which an app runs and the guard does not know of it.
- * A start waits while apps are frozen, until what earlier agents left behind is dead, and until the lease is long enough
+ * A start waits while apps are frozen, until what earlier agents left behind is dead, and until the lease has room
  * to freeze one app more.
  */
 final class GuardedApps implements Runner.Listener {
@@ -48,6 +49,7 @@ final class GuardedApps implements Runner.Listener {
     private final Set<Integer> running = new HashSet<>();
     private LocalTick renewedAt = LocalTick.LONG_AGO;
     private LocalTick leaseEnd = LocalTick.LONG_AGO;
+    private Duration room = Timings.LONGEST_LEASE;
     private ToAgent.@Nullable Outlook outlook;
 
     /** Holds until the lease is renewed, though the last apps need less time to freeze than all did. */
@@ -74,6 +76,11 @@ final class GuardedApps implements Runner.Listener {
         renewedAt = scheduler.now();
         leaseEnd = until;
         runningOut = false;
+        enforce();
+    }
+
+    void setRoom(Duration stated) {
+        room = stated;
         enforce();
     }
 
@@ -135,8 +142,17 @@ final class GuardedApps implements Runner.Listener {
         running.remove(run);
         if (whenAllGone == null) {
             agent.gone(run, ending);
+            report();
         } else if (running.isEmpty()) {
             whenAllGone.run();
+        }
+    }
+
+    /** Without a lease, it may be the app of a twin that has taken the box's name. */
+    @Override
+    public void foundLeftover() {
+        if (!frozen && leftoverHunts == 0 && whenAllGone == null) {
+            killLeftovers();
         }
     }
 
@@ -153,8 +169,9 @@ final class GuardedApps implements Runner.Listener {
         if (whenAllGone != null) {
             return;
         }
-        report();
-        Duration left = leaseEnd.since(scheduler.now()).minus(runner.freezeTime(running.size()));
+        LocalTick due = leaseEnd.minus(runner.freezeTime(running.size()));
+        Duration left = due.since(scheduler.now());
+        runner.setFreezeDue(due);
         runningOut |= !left.isPositive();
         boolean mustFreeze = lapsed || runningOut;
         if (frozen != mustFreeze) {
@@ -164,6 +181,7 @@ final class GuardedApps implements Runner.Listener {
                 LOG.log(WARNING, "the guard froze " + running.size() + " apps: the lease was not renewed in time");
             }
         }
+        report();
         if (frozen) {
             return;
         }
@@ -182,20 +200,24 @@ final class GuardedApps implements Runner.Listener {
 
     private boolean couldFreezeOneMore() {
         Duration needed = runner.freezeTime(running.size() + 1);
-        return running.size() < runner.mostRuns()
-                && (needed.compareTo(runner.freezeTime(running.size())) <= 0
-                        || scheduler
-                                .now()
-                                .plus(Spans.times(needed, ROOM_TO_START))
-                                .isBefore(leaseEnd));
+        // Without the room, the start would shorten the outage that all the others serve through.
+        boolean fits = wantedFor(needed).toMillis() <= room.toMillis()
+                && scheduler.now().plus(Spans.times(needed, ROOM_TO_START)).isBefore(leaseEnd);
+        return running.size() < runner.mostRuns() && (fits || needed.compareTo(runner.freezeTime(running.size())) <= 0);
+    }
+
+    private Duration wantedFor(Duration freezeTime) {
+        return freezeTime.compareTo(runner.freezeTime(0)) > 0 ? Spans.times(freezeTime, ROOM_WANTED) : freezeTime;
     }
 
     private void report() {
         int most = runner.mostRuns();
-        Duration forAll = runner.freezeTime(Math.max(running.size(), Math.min(most, running.size() + waiting.size())));
-        Duration wanted = forAll.compareTo(runner.freezeTime(0)) > 0 ? Spans.times(forAll, ROOM_WANTED) : forAll;
-        var now = new ToAgent.Outlook(
-                runner.freezeTime(running.size()).toMillis(), wanted.toMillis(), most, runner.trouble());
+        int runs = running.size() + waiting.size();
+        Duration lead = runner.freezeTime(running.size());
+        // One more than there are, since a lease cannot grow in an outage.
+        Duration forAll = runner.freezeTime(Math.max(running.size(), Math.min(most, runs + 1)));
+        Duration wanted = Spans.max(wantedFor(forAll), lead.plus(runner.thawTime()));
+        var now = new ToAgent.Outlook(lead.toMillis(), wanted.toMillis(), most, frozen && runs > 0, runner.trouble());
         if (!now.equals(outlook)) {
             outlook = now;
             outlooks.accept(now);

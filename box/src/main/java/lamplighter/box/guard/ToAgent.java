@@ -15,12 +15,14 @@ sealed interface ToAgent {
      *
      * @param freezeMillis how long before the box stops serving the guard begins to freeze its apps
      * @param wantedMillis how much of the lease it asks to have for that, which takes in the starts that wait
+     * @param frozen whether it has apps or starts, and keeps them from running
      * @param trouble why it may be unable to stop apps
      */
     record Outlook(
             long freezeMillis,
             long wantedMillis,
             int mostRuns,
+            boolean frozen,
             @Nullable String trouble) implements ToAgent {}
 
     record Started(int run, String address) implements ToAgent {}

@@ -14,6 +14,9 @@ public sealed interface ToGuard {
     /** Apps may run until this reading of CLOCK_BOOTTIME, which both processes share. */
     record Lease(String incarnation, long untilNanos) implements ToGuard {}
 
+    /** The last stored beat stated a lease that was meant to have this much for freezing. */
+    record Room(long millis) implements ToGuard {}
+
     /** The agent's own view of its lease. Apps run only while both views allow it. */
     record Lapse(boolean lapsed) implements ToGuard {}
 

@@ -15,12 +15,12 @@ final class AppLimits {
 
     /**
      * An app must not inherit the agent's shield against the OOM killer. The subshell fails if apps are at their limit,
-     * which the guard's own start of one more would not. The shell's own variables are not the app's.
+     * which the guard's own start of one more would not.
      */
     private static final String SCRIPT = """
             read -r lamplighter_score </proc/self/oom_score_adj && [ "$lamplighter_score" -lt 0 ] &&
               echo 0 >/proc/self/oom_score_adj
-            (:) && unset PWD SHLVL && exec "$@"
+            (:) && exec "$@"
             """;
 
     private AppLimits() {}

@@ -39,7 +39,7 @@ final class CommandRunner implements Runner {
 
     /** The agent's working folder may be closed to the app's user, and many programs fail in such a one. */
     private static final List<String> IN_A_USABLE_FOLDER =
-            List.of("/bin/sh", "-c", "[ -x . ] || cd /; unset OLDPWD PWD SHLVL; exec \"$@\"", "sh");
+            List.of("/bin/sh", "-c", "[ -x . ] || cd /; exec \"$@\"", "sh");
 
     private final RunnerSettings settings;
     private final Scheduler scheduler;
@@ -96,12 +96,10 @@ final class CommandRunner implements Runner {
         states.put(run.id(), state);
         Process process;
         try (Pipe output = AppOutput.open(run.app())) {
-            var builder = new ProcessBuilder(commandLine(run))
+            var builder = LateEnvironment.command(tools(run), run.environment(), settings.program())
                     .redirectInput(processes.input())
                     .redirectOutput(output.redirect())
                     .redirectErrorStream(true);
-            builder.environment().clear();
-            builder.environment().putAll(run.environment());
             lastResort.arm(scheduler);
             process = Program.start(builder);
         } catch (IOException e) {
@@ -128,7 +126,7 @@ final class CommandRunner implements Runner {
      * <p>If the guard dies, the first process is stopped and not killed: its death would thaw its frozen children. With
      * no new privileges, {@code sudo} cannot take a process beyond the guard's signals.
      */
-    private List<String> commandLine(Run run) throws IOException {
+    private List<String> tools(Run run) throws IOException {
         var line = new ArrayList<>(processes.open(run.id()));
         line.addAll(AppLimits.commandLine());
         line.addAll(Priority.lowerProcess(settings.appNice()));
@@ -137,7 +135,7 @@ final class CommandRunner implements Runner {
         if (settings.user() != null) {
             line.addAll(IN_A_USABLE_FOLDER);
         }
-        line.addAll(List.of("setpriv", "--pdeathsig=STOP", "--no-new-privs", "--", settings.program()));
+        line.addAll(List.of("setpriv", "--pdeathsig=STOP", "--no-new-privs", "--"));
         return line;
     }
 
@@ -159,7 +157,7 @@ final class CommandRunner implements Runner {
     }
 
     @Override
-    public void adopt(Run run) {
+    public void adopt(Run run, boolean hasStarted) {
         states.put(run.id(), new RunState(run));
     }
 

@@ -1,5 +1,7 @@
 package lamplighter.box.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -10,8 +12,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.stream.Stream;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeadMansSwitch {
     private static final String NAME = "dead-mans-switch";
+
+    /** What a driver's switch calls its process during its first pass. */
+    private static final String FREEZING = "switch-freezing";
 
     /**
      * It repeats until a pass finds what the last one killed. The youngest die first, so that none is thawed. A shell
@@ -85,7 +93,7 @@ final class DeadMansSwitch {
      * that died in mid-freeze began with the oldest.
      */
     private static final String KILL_LISTED = """
-            driver=$2 guard=$3 at_once=$4
+            driver=$3 guard=$4 at_once=$5 freezing=$6
             set -f
             each() {
               calls=0
@@ -102,7 +110,9 @@ final class DeadMansSwitch {
               [ "$change" = + ] && apps="$name $others" || apps=$others
             done
             kill -KILL "-$guard"
+            printf "$freezing" >/proc/self/comm
             each freeze 2 "$at_once"
+            printf sh >/proc/self/comm
             empty=0 passes=0
             while [ $empty -lt 4 ] && [ $((passes += 1)) -le 120 ]; do
               apps=$(timeout -s KILL 10 "$driver" list) && [ -z "$apps" ] && empty=$((empty + 1)) || empty=0
@@ -113,7 +123,9 @@ final class DeadMansSwitch {
             """;
 
     private final ProcessBuilder command;
-    private final List<String> signature;
+    /** An earlier switch that has any of these among its arguments acts on this box's apps. */
+    private final List<String> signatures;
+
     private final Set<String> apps = new HashSet<>();
 
     /** A shell that has been stopped must not hold up the guard. */
@@ -122,10 +134,10 @@ final class DeadMansSwitch {
 
     private @Nullable Process shell;
 
-    private DeadMansSwitch(String script, RunnerSettings settings, String... arguments) {
-        signature = List.of(NAME, settings.identity());
-        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", script));
-        line.addAll(signature);
+    private DeadMansSwitch(String script, List<String> signatures, String... arguments) {
+        this.signatures = signatures;
+        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", script, NAME));
+        line.addAll(signatures);
         line.addAll(List.of(arguments));
         command = new ProcessBuilder(line).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD);
         command.environment().keySet().removeIf(name -> !name.equals("PATH"));
@@ -133,17 +145,30 @@ final class DeadMansSwitch {
 
     static DeadMansSwitch ofMarks(RunnerSettings settings, long lowest, long highest, int group) {
         return new DeadMansSwitch(
-                KILL_MARKED, settings, Long.toString(lowest), Long.toString(highest), Integer.toString(group));
+                KILL_MARKED,
+                List.of(settings.identity()),
+                Long.toString(lowest),
+                Long.toString(highest),
+                Integer.toString(group));
     }
 
     static DeadMansSwitch ofCgroups(RunnerSettings settings, Path root) {
-        return new DeadMansSwitch(KILL_CGROUPS, settings, root.toString());
+        return new DeadMansSwitch(KILL_CGROUPS, List.of(settings.identity()), root.toString());
     }
 
     static DeadMansSwitch ofDriver(RunnerSettings settings) {
         String guard = Long.toString(ProcessHandle.current().pid());
+        // The same call lists the same apps, though the box has been given another bucket or endpoint.
+        String call = settings.program() + new TreeMap<>(settings.environment());
         var lastResort = new DeadMansSwitch(
-                KILL_LISTED, settings, settings.program(), guard, Integer.toString(FreezeTiming.ROUND));
+                KILL_LISTED,
+                List.of(
+                        settings.identity(),
+                        UUID.nameUUIDFromBytes(call.getBytes(UTF_8)).toString()),
+                settings.program(),
+                guard,
+                Integer.toString(FreezeTiming.ROUND),
+                FREEZING);
         Map<String, String> environment = lastResort.command.environment();
         String ownPath = environment.get("PATH");
         environment.putAll(settings.environment());
@@ -209,11 +234,25 @@ final class DeadMansSwitch {
 
     /** Ends the switches of this box's earlier guards, which could not tell our apps from theirs. */
     void relieveEarlier() {
-        ProcessHandle.allProcesses()
+        earlier().forEach(Program::killTree);
+    }
+
+    /** Whether one of them is in the middle of its first pass, which its calls' time limits bound. */
+    boolean isEarlierFreezing() {
+        return earlier()
+                .flatMap(process -> ProcessStat.of((int) process.pid()).stream())
+                .anyMatch(stat -> stat.name().equals(FREEZING) && !ProcessStat.isStopped(stat.pid()));
+    }
+
+    private Stream<ProcessHandle> earlier() {
+        return ProcessHandle.allProcesses()
                 .filter(process -> shell == null || process.pid() != shell.pid())
-                .filter(process -> Collections.indexOfSubList(arguments(process), signature) >= 0)
-                .filter(process -> ProcessStat.sharesOurNetwork((int) process.pid()))
-                .forEach(Program::killTree);
+                .filter(process -> hasSignature(arguments(process)))
+                .filter(process -> ProcessStat.sharesOurNetwork((int) process.pid()));
+    }
+
+    private boolean hasSignature(List<String> arguments) {
+        return arguments.contains(NAME) && !Collections.disjoint(arguments, signatures);
     }
 
     static boolean isOne(int pid) {

@@ -43,8 +43,12 @@ final class Driver {
 
     /** The app may inherit this call's standard error, so it has its own: a chatty app must not hold up a freeze. */
     Runnable start(String app, Map<String, String> environment, Duration timeout, Consumer<Outcome> ended) {
+        // A driver may start the app as its own child. Its other calls keep the guard's priority and limits.
+        var tools = new ArrayList<>(AppLimits.commandLine());
+        tools.addAll(Priority.lowerProcess(appNice));
+        ProcessBuilder command = LateEnvironment.command(tools, environment, program, "start");
         try (Pipe log = AppOutput.open(app)) {
-            return ask("start", command("start", environment).redirectError(log.redirect()), timeout, ended);
+            return ask("start", command.redirectError(log.redirect()), timeout, ended);
         } catch (IOException e) {
             return notRun("start", e, ended);
         }
@@ -71,14 +75,7 @@ final class Driver {
     }
 
     private ProcessBuilder command(String verb, Map<String, String> environment) {
-        // A driver may start the app as its own child. Its other calls keep the guard's priority and limits.
-        var line = new ArrayList<String>();
-        if (verb.equals("start")) {
-            line.addAll(AppLimits.commandLine());
-            line.addAll(Priority.lowerProcess(appNice));
-        }
-        line.addAll(List.of(program, verb));
-        var builder = new ProcessBuilder(line).redirectError(Program.log());
+        var builder = new ProcessBuilder(program, verb).redirectError(Program.log());
         builder.environment().clear();
         builder.environment().putAll(environment);
         return builder;

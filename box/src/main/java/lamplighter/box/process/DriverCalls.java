@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import lamplighter.box.process.DriverRun.Verb;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class DriverCalls {
     private final boolean raiseMayWait = SessionNice.takesTurns();
     private final Runnable starved;
     private Timer paceCheck = Timer.NONE;
+    private LocalTick freezeDue = LocalTick.LONG_AGO;
     private boolean freezeNear;
     private boolean frozen;
     private boolean raised;
@@ -53,6 +55,17 @@ final class DriverCalls {
             freezeNear = near;
             rankSession();
         }
+    }
+
+    void setFreezeDue(LocalTick due) {
+        if (!freezeDue.equals(due)) {
+            freezeDue = due;
+            proceed();
+        }
+    }
+
+    boolean anyAwaitsThaw() {
+        return runs.stream().anyMatch(DriverRun::awaitsThaw);
     }
 
     void setFrozen(boolean isFrozen) {
@@ -113,6 +126,10 @@ final class DriverCalls {
     }
 
     private boolean hasRoomFor(Verb verb) {
+        // A freeze would have to wait for that thaw's end.
+        if (verb == Verb.THAW && freezeDue.isBefore(scheduler.now().plus(FreezeTiming.CALL_LIMIT))) {
+            return false;
+        }
         return isUrgent(verb)
                 ? inFlight(Verb.FREEZE) + inFlight(Verb.THAW) < FreezeTiming.ROUND
                 : inFlight(verb) < ENDINGS_AT_ONCE;

@@ -56,10 +56,6 @@ final class DriverListings {
         return trouble;
     }
 
-    boolean isListing() {
-        return listing;
-    }
-
     /** Questions share a listing, but only one that began after them. */
     void share(Consumer<Outcome> question) {
         waiting.add(question);

@@ -29,8 +29,8 @@ final class DriverRun {
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(3);
 
-    /** A daemon may go on with a start whose call was killed, so the app must stay unlisted for this long. */
-    private static final Duration LATE_START = Duration.ofSeconds(2);
+    /** A daemon may go on with a start whose call failed or was killed, so the app must stay unlisted for this long. */
+    static final Duration LATE_START = Duration.ofSeconds(2);
 
     private static final Duration LATE_START_POLL = Duration.ofMillis(100);
 
@@ -103,22 +103,26 @@ final class DriverRun {
         return !freezeWasPrompt;
     }
 
+    boolean awaitsThaw() {
+        return frozen && wish != Wish.KILL;
+    }
+
     void start(Consumer<String> started) {
         inFlight = Verb.START;
-        LocalTick deadline = box.scheduler().now().plus(box.settings().startTimeout());
         abortCall = box.driver().start(app, environment, box.settings().startTimeout(), then(outcome -> {
             switch (outcome) {
                 case Done(List<String> lines) when lines.isEmpty() -> kill("the driver's start printed no address");
                 case Done(List<String> lines) -> started.accept(lines.getLast());
                 case Failed(String cause) -> {
-                    LocalTick now = box.scheduler().now();
-                    if (wish == Wish.KILL || !now.isBefore(deadline)) {
-                        mayAppearUntil = now.plus(LATE_START);
-                    }
+                    startWasCut();
                     kill(cause);
                 }
             }
         }));
+    }
+
+    void startWasCut() {
+        mayAppearUntil = box.scheduler().now().plus(LATE_START);
     }
 
     void stop() {

@@ -1,16 +1,20 @@
 package lamplighter.box.process;
 
 import static java.lang.System.Logger.Level.WARNING;
+import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.box.process.Driver.Done;
 import lamplighter.box.process.Driver.Failed;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,7 @@ final class DriverRunner implements Runner {
     private static final Duration RELIST_PAUSE = Duration.ofMillis(250);
     private static final System.Logger LOG = System.getLogger(DriverRunner.class.getName());
     private static final Duration HUNT_RETRY = Duration.ofSeconds(3);
+    private static final Duration SWITCH_POLL = Duration.ofMillis(100);
     private static final Duration PATROL_GAP = Duration.ofSeconds(2);
 
     private final RunnerSettings settings;
@@ -31,8 +36,13 @@ final class DriverRunner implements Runner {
     private final Listener listener;
     private final Map<Integer, DriverRun> states = new LinkedHashMap<>();
     private final DeadMansSwitch lastResort;
+
+    /** Until then, a daemon may finish a start that an earlier guard began. */
+    private final LocalTick leftoversMayAppearUntil;
+
     private int leftoverHunts;
     private boolean patrolling;
+    private boolean patrolWaits;
 
     DriverRunner(RunnerSettings settings, Scheduler scheduler, Listener listener) {
         this.settings = settings;
@@ -43,6 +53,7 @@ final class DriverRunner implements Runner {
         calls = new DriverCalls(scheduler, this::leaveFreezeToSwitch);
         shared = new DriverRun.Shared(settings, driver, listings, calls, scheduler);
         lastResort = DeadMansSwitch.ofDriver(settings);
+        leftoversMayAppearUntil = scheduler.now().plus(DriverRun.LATE_START);
     }
 
     /** The switch's session was raised long ago. The box loses its apps and exits, which is better than two copies. */
@@ -69,22 +80,50 @@ final class DriverRunner implements Runner {
         }
     }
 
-    /** Finds out that the driver is broken while the lease still runs, and not when it must freeze. */
+    /**
+     * Finds out that the driver is broken while the lease still runs, and not when it must freeze. It never ends, since a
+     * daemon may finish a start long after the run was given up.
+     */
     private void patrol() {
-        patrolling = !states.isEmpty() || listings.trouble() != null;
-        if (patrolling) {
-            scheduler.after(PATROL_GAP, this::patrol);
-            if (!listings.isListing()) {
-                List<DriverRun> steady =
-                        states.values().stream().filter(DriverRun::isSteady).toList();
-                listings.share(outcome -> steady.forEach(state -> killIfUnlisted(state, outcome)));
-            }
+        scheduler.after(PATROL_GAP, this::patrol);
+        List<DriverRun> steady =
+                states.values().stream().filter(DriverRun::isSteady).toList();
+        Set<String> known = apps();
+        if (!patrolWaits) {
+            patrolWaits = true;
+            listings.share(outcome -> {
+                patrolWaits = false;
+                steady.forEach(state -> killIfUnlisted(state, outcome));
+                known.addAll(apps());
+                if (outcome instanceof Done(List<String> listed) && !known.containsAll(listed)) {
+                    listener.foundLeftover();
+                }
+            });
         }
     }
 
+    private Set<String> apps() {
+        return states.values().stream().map(DriverRun::app).collect(toCollection(HashSet::new));
+    }
+
+    /** The driver is only known to be quick with one round of calls at once, and the switch's come first. */
     @Override
-    public void adopt(Run run) {
-        track(run);
+    public void awaitTurn(Runnable then) {
+        scheduler.after(SWITCH_POLL, () -> {
+            if (lastResort.isEarlierFreezing()) {
+                awaitTurn(then);
+            } else {
+                then.run();
+            }
+        });
+    }
+
+    @Override
+    public void adopt(Run run, boolean hasStarted) {
+        DriverRun state = track(run);
+        if (!hasStarted) {
+            state.startWasCut();
+        }
     }
 
     private DriverRun track(Run run) {
@@ -162,6 +201,16 @@ final class DriverRunner implements Runner {
     }
 
     @Override
+    public void setFreezeDue(LocalTick due) {
+        calls.setFreezeDue(due);
+    }
+
+    @Override
+    public Duration thawTime() {
+        return calls.anyAwaitsThaw() ? FreezeTiming.CALL_LIMIT : Duration.ZERO;
+    }
+
+    @Override
     public void setFrozen(boolean frozen) {
         calls.setFrozen(frozen);
     }
@@ -174,30 +223,35 @@ final class DriverRunner implements Runner {
         } catch (IOException e) {
             LOG.log(WARNING, "nothing would finish killing leftovers if the guard died: " + e.getMessage());
         }
-        hunt(() -> {
+        Runnable hunted = () -> {
             lastResort.relieveEarlier(); // No sooner: it knows the apps without a listing, and may be freezing them.
             leftoverHunts--;
             disarmIfIdle();
             done.run();
-        });
+        };
+        awaitTurn(() -> hunt(hunted));
     }
 
     private void hunt(Runnable done) {
+        Runnable next = scheduler.now().isBefore(leftoversMayAppearUntil)
+                ? () -> scheduler.after(RELIST_PAUSE, () -> hunt(done))
+                : done;
         listings.ask(outcome -> {
             switch (outcome) {
                 case Failed(String why) -> {
                     LOG.log(WARNING, "no app can start, because leftovers cannot be ruled out: " + why);
                     scheduler.after(HUNT_RETRY, () -> hunt(done));
                 }
-                case Done(List<String> apps) -> killUnknown(apps, done);
+                case Done(List<String> apps) -> killUnknown(apps, next);
             }
         });
     }
 
     private void killUnknown(List<String> listed, Runnable done) {
         Map<String, DriverRun> leftovers = new HashMap<>();
+        Set<String> known = apps();
         for (String app : listed) {
-            if (states.values().stream().noneMatch(state -> state.app().equals(app))) {
+            if (!known.contains(app)) {
                 var environment = new HashMap<>(settings.environment());
                 environment.put("LAMPLIGHTER_APP", app);
                 leftovers.put(app, state(app, environment, _ -> {
@@ -211,7 +265,9 @@ final class DriverRunner implements Runner {
         if (leftovers.isEmpty()) {
             done.run();
         } else {
-            LOG.log(WARNING, "killing " + leftovers.size() + " apps that an earlier agent left running");
+            LOG.log(
+                    WARNING,
+                    "killing " + leftovers.size() + " apps that an earlier agent left running, or that started late");
             leftovers.values().forEach(state -> state.kill("left over"));
         }
     }

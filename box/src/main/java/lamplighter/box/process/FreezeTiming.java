@@ -24,9 +24,9 @@ public final class FreezeTiming {
 
     private FreezeTiming() {}
 
-    /** As {@link Runner#freezeTime}. Several rounds may first have to wait for one of thaws. */
+    /** As {@link Runner#freezeTime}. One round more is for the dead man's switch to take over from a guard that stalls or dies. */
     public static Duration toFreeze(int runs) {
-        int rounds = runs <= ROUND ? 1 : Math.ceilDiv(runs, ROUND) + 1;
+        int rounds = Math.max(1, Math.ceilDiv(runs, ROUND)) + 1;
         return CALL_LIMIT.multipliedBy(rounds).minus(Lease.STOP_MARGIN);
     }
 }

@@ -39,9 +39,22 @@ record ListeningSocket(String inode, String uid) {
         }
     }
 
-    /** A process may hide its descriptors, as it does from a guard without {@code CAP_SYS_PTRACE}. Then its user must match. */
+    /** A process whose main thread has ended shows its descriptors only under its other threads. */
     boolean mayBeHeldBy(int pid) {
         Path process = Path.of("/proc", Integer.toString(pid));
+        if (ProcessStat.of(pid).filter(ProcessStat::exiting).isEmpty()) {
+            return mayBeHeldBy(process);
+        }
+        try (Stream<Path> threads = Files.list(process.resolve("task"))) {
+            return threads.filter(thread -> !thread.endsWith(process.getFileName()))
+                    .anyMatch(this::mayBeHeldBy);
+        } catch (IOException | UncheckedIOException _) {
+            return false; // It has exited.
+        }
+    }
+
+    /** A process may hide its descriptors, as it does from a guard without {@code CAP_SYS_PTRACE}. Then its user must match. */
+    private boolean mayBeHeldBy(Path process) {
         try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
             return descriptors.anyMatch(descriptor -> mayBe(descriptor, process));
         } catch (AccessDeniedException _) {

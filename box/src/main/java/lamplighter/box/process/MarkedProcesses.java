@@ -52,7 +52,7 @@ final class MarkedProcesses implements Enclosure {
 
     /** Under the lock a process cannot mark itself, so it waits for a line that says that it has been. */
     private static final List<String> AWAIT_MARK = List.of("/bin/sh", "-c", """
-            read -r _ && unset PWD SHLVL && exec "$@" </dev/null
+            read -r _ && exec "$@" </dev/null
             echo "the guard could not set the limit on file locks (ulimit -Hx)" >&2 && exit 1
             """, "sh");
 

@@ -14,7 +14,11 @@ import lamplighter.protocol.time.Scheduler;
  */
 public final class Orphans {
     private static final System.Logger LOG = System.getLogger(Orphans.class.getName());
-    private static final Duration REAP_GAP = Duration.ofSeconds(10);
+
+    /** Until it is cleared away, a daemon that has exited looks alive to a script that waits for it with {@code kill -0}. */
+    private static final Duration REAP_GAP = Duration.ofMillis(100);
+
+    private static final Duration CENSUS_GAP = Duration.ofSeconds(10);
 
     /** The kernel gives orphans to the main thread, on which the JVM starts no process of its own. */
     private static final Path MAIN_THREAD =
@@ -28,11 +32,12 @@ public final class Orphans {
     private Orphans() {}
 
     /** Call it before the first app starts, in a process whose only children are a runner's. */
-    static void adoptAsGuard() {
+    static void adoptAsGuard(Scheduler scheduler) {
         if (!Files.exists(MAIN_THREAD.resolve("children")) || !Linux.becomeSubreaper()) {
             LOG.log(WARNING, "this kernel cannot show the guard its apps' orphans, so one could get away unnoticed");
         }
         takeForApps();
+        keepReaping(scheduler);
     }
 
     /** Until the guard is lost, they are what the agent's other programs leave behind, and are only cleared away. */
@@ -40,6 +45,7 @@ public final class Orphans {
         others = ProcessStat.children(MAIN_THREAD);
         if (Linux.becomeSubreaper()) {
             keepReaping(scheduler);
+            keepNotingOthers(scheduler);
         }
     }
 
@@ -59,12 +65,16 @@ public final class Orphans {
 
     private static void keepReaping(Scheduler scheduler) {
         reap();
+        scheduler.after(REAP_GAP, () -> keepReaping(scheduler));
+    }
+
+    private static void keepNotingOthers(Scheduler scheduler) {
         List<Integer> present = ProcessStat.children(MAIN_THREAD);
-        scheduler.after(REAP_GAP, () -> {
+        scheduler.after(CENSUS_GAP, () -> {
             // Only now is it certain that the guard was alive when those were seen.
             if (!areApps) {
                 others = present;
-                keepReaping(scheduler);
+                keepNotingOthers(scheduler);
             }
         });
     }

@@ -18,8 +18,7 @@ import lamplighter.protocol.time.Scheduler;
  * have, and they end with the agent.
  */
 public final class PrepareRuns {
-    private static final List<String> WITHOUT_OUTPUT =
-            List.of("/bin/sh", "-c", "unset PWD SHLVL; exec \"$@\" >/dev/null", "sh");
+    private static final List<String> WITHOUT_OUTPUT = List.of("/bin/sh", "-c", "exec \"$@\" >/dev/null", "sh");
 
     private final RunnerSettings settings;
     private final Scheduler scheduler;

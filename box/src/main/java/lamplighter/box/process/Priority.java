@@ -98,9 +98,9 @@ public final class Priority {
         return List.of("nice", "-n", Integer.toString(appNice - Linux.nice()));
     }
 
-    /** The same for a new session. The shell's own variables are not the app's. */
+    /** The same for a new session. */
     static List<String> lowerNewSession(int appNice) {
-        String script = "echo " + appNice + " 2>/dev/null >" + SessionNice.OWN + "; unset PWD SHLVL; exec \"$@\"";
+        String script = "echo " + appNice + " 2>/dev/null >" + SessionNice.OWN + "; exec \"$@\"";
         return List.of("setsid", "/bin/sh", "-c", script, "sh");
     }
 

@@ -60,6 +60,16 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
         }
     }
 
+    /** False if it is gone. */
+    static boolean isStopped(int pid) {
+        try {
+            return Files.readString(Path.of("/proc", Integer.toString(pid), "status"), ISO_8859_1)
+                    .contains("\nState:\tT");
+        } catch (IOException gone) {
+            return false;
+        }
+    }
+
     /** The children that one thread started or was given. Empty if it is gone, or the kernel does not show them. */
     static List<Integer> children(Path thread) {
         try {

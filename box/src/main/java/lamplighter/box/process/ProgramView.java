@@ -16,7 +16,7 @@ final class ProgramView {
             exec 9<"$2" && mount -n -t tmpfs -o mode=755 lamplighter "$1" &&
               (umask 22 && mkdir -p "${2%/*}") && : >"$2" &&
               mount -n --no-canonicalize --bind /proc/self/fd/9 "$2" &&
-              shift 2 && unset PWD SHLVL && exec "$@" 9<&-
+              shift 2 && exec "$@" 9<&-
             """;
 
     private ProgramView() {}

@@ -2,6 +2,7 @@ package lamplighter.box.process;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,17 @@ public interface Runner {
     /** Not called while frozen. */
     void start(Run run);
 
-    /** Takes charge of a run that another process started, in order to kill it. */
-    void adopt(Run run);
+    /** Calls back once nothing else is busy freezing the runs of a guard that has died. */
+    default void awaitTurn(Runnable then) {
+        then.run();
+    }
+
+    /**
+     * Takes charge of a run that another process started, in order to kill it.
+     *
+     * @param hasStarted false if that process may have died in the middle of the start
+     */
+    void adopt(Run run, boolean hasStarted);
 
     /** Asks the run to exit, and kills it if it takes too long. */
     void stop(int run);
@@ -30,7 +40,15 @@ public interface Runner {
     /** Whether the lease's renewal is so late that a freeze is likely. */
     default void setFreezeNear(boolean near) {}
 
+    /** When the next freeze begins, unless the lease is renewed. */
+    default void setFreezeDue(LocalTick due) {}
+
     void setFrozen(boolean frozen);
+
+    /** How long before a freeze is due a thaw must begin, so as not to delay it. Zero while no run awaits one. */
+    default Duration thawTime() {
+        return Duration.ZERO;
+    }
 
     /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */
     void killLeftovers(Runnable done);
@@ -54,5 +72,8 @@ public interface Runner {
         void started(int run, String address);
 
         void gone(int run, Ending ending);
+
+        /** Something runs as an app of this box that is none of its runs. */
+        default void foundLeftover() {}
     }
 }

@@ -38,7 +38,7 @@ public record RunnerSettings(
 
         /** As {@link Runner#freezeTime}, for a few runs. */
         public Duration freezeTime() {
-            return Duration.ofMillis(this == DRIVER ? 750 : 100);
+            return this == DRIVER ? FreezeTiming.toFreeze(1) : Duration.ofMillis(100);
         }
     }
 
@@ -64,7 +64,7 @@ public record RunnerSettings(
             return;
         }
         SessionNice.own(scheduler).set(Priority.GUARD_NICE);
-        Orphans.adoptAsGuard();
+        Orphans.adoptAsGuard(scheduler);
         LOG.log(INFO, cgroup != null ? "each app gets a cgroup under " + cgroup : "apps are tracked without cgroups");
         if (user != null && user.kind() == AppUser.Kind.GROUP_PER_APP) {
             LOG.log(

@@ -26,7 +26,7 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
     final Map<Integer, String> started = new ConcurrentHashMap<>();
     final Map<Integer, String> gone = new ConcurrentHashMap<>();
 
-    volatile ToAgent.Outlook outlook = new ToAgent.Outlook(0, 0, 0, null);
+    volatile ToAgent.Outlook outlook = new ToAgent.Outlook(0, 0, 0, false, null);
 
     private final EventLoopGroup group = EventLoops.create("bench", 1);
     private final TrafficThread thread = new TrafficThread(group.next());
@@ -71,6 +71,10 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
 
     void start(int run, String app) {
         tell(guard -> guard.start(new Run(run, app, 1, List.of(), environment(app))));
+    }
+
+    void start(int run, Map<String, String> environment) {
+        tell(guard -> guard.start(new Run(run, "shop", 1, List.of(), environment)));
     }
 
     @Override

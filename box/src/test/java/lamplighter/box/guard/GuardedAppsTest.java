@@ -53,6 +53,7 @@ class GuardedAppsTest {
         var apps = new GuardedApps(thread, _ -> runner, runner, outlook -> wanted.set(outlook.wantedMillis()));
         try {
             Runnable wakeTwo = () -> {
+                apps.setRoom(Duration.ofDays(1));
                 apps.leaseEnds(thread.now().plus(Duration.ofMinutes(90)));
                 apps.start(new Run(1, "shop", 1, List.of(), Map.of()));
                 apps.start(new Run(2, "blog", 2, List.of(), Map.of()));
@@ -67,6 +68,24 @@ class GuardedAppsTest {
         } finally {
             var _ = group.shutdownGracefully(0, 1, SECONDS);
         }
+    }
+
+    @Test
+    void startThatBringsTheFreezeForwardWaitsForABeatWithRoomWhichIsAskedForInAdvance() {
+        var clock = new StoppedClock();
+        var runner = new SlowRunner();
+        runner.perRun = Duration.ofSeconds(1);
+        var wanted = new AtomicLong();
+        var apps = new GuardedApps(clock, _ -> runner, runner, outlook -> wanted.set(outlook.wantedMillis()));
+        apps.leaseEnds(clock.now().plus(Duration.ofSeconds(15)));
+        apps.setRoom(Duration.ofMillis(wanted.get()));
+
+        apps.start(new Run(1, "shop", 1, List.of(), Map.of()));
+        apps.start(new Run(2, "blog", 2, List.of(), Map.of()));
+        assertThat(runner.started).containsExactly(1);
+
+        apps.setRoom(Duration.ofMillis(wanted.get()));
+        assertThat(runner.started).containsExactly(1, 2);
     }
 
     @Test
@@ -142,7 +161,7 @@ class GuardedAppsTest {
         }
 
         @Override
-        public void adopt(Run run) {}
+        public void adopt(Run run, boolean hasStarted) {}
 
         @Override
         public void stop(int run) {}

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import lamplighter.box.process.RunnerSettings.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,6 +198,24 @@ class GuardedCommandTest {
             fixture.tell(guard -> guard.setLapsed(true));
 
             eventually("it is frozen or gone", () -> states(pids("shop")).matches("[TZ]?"));
+        }
+    }
+
+    @Test
+    void appGetsItsVariablesAndNoOthersAndItsPathChoosesNoToolOfTheGuards() throws Exception {
+        String script = "/bin/cat /proc/$$/environ >environment; exit";
+        var environment =
+                Map.of("PATH", "/nowhere", "FOLDER", folder.toString(), "ODD", "a \"$b\" `c`\n*=", "EMPTY", "");
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script)) {
+            fixture.lease(ofHours(1));
+
+            fixture.start(1, environment);
+
+            eventually("it has run", () -> fixture.gone.containsKey(1));
+            assertThat(Files.readString(folder.resolve("environment")).split("\0"))
+                    .containsExactlyInAnyOrderElementsOf(environment.entrySet().stream()
+                            .map(Object::toString)
+                            .toList());
         }
     }
 

@@ -65,6 +65,45 @@ class GuardedDriverTest {
     }
 
     @Test
+    void freezeBeginsEarlyEnoughForTheSwitchToTakeItOver() throws Exception {
+        wakeShop();
+
+        fixture.lease(ofMillis(1700));
+
+        assertThat(fixture.outlook.frozen()).isTrue();
+    }
+
+    @Test
+    void noThawBeginsThatTheNextFreezeWouldHaveToWaitFor() throws Exception {
+        wakeShop();
+        fixture.lease(ofMillis(100));
+        eventually("the guard asks for room to thaw", () -> {
+            fixture.lease(ofMillis(100));
+            return fixture.outlook.wantedMillis() == 2750;
+        });
+
+        fixture.lease(ofMillis(2700));
+        eventually("the freeze is due again", () -> fixture.outlook.frozen());
+        assertThat(calls()).containsExactly("start shop", "freeze shop");
+
+        fixture.lease(ofHours(1));
+        eventually("it is thawed", () -> calls().contains("thaw shop"));
+    }
+
+    @Test
+    void leftoverThatADaemonStartsAfterTheFirstListingIsKilledToo() throws Exception {
+        before("list", "[ ! -e late ] && touch late running/blog && exit");
+        try (var next = new GuardFixture(folder, "a", Kind.DRIVER, DRIVER)) {
+            next.lease(ofHours(1));
+            next.tell(GuardedApps::killLeftovers);
+            next.start(1, "shop");
+            eventually("it has started", () -> next.started.containsKey(1));
+
+            assertThat(folder.resolve("running/blog")).doesNotExist();
+        }
+    }
+
+    @Test
     void appThatIsStillListedIsNeverReportedGone() throws Exception {
         wakeShop();
         Files.createFile(folder.resolve("lie-stop"));
@@ -154,6 +193,28 @@ class GuardedDriverTest {
     }
 
     @Test
+    void soIsOneWhoseCallFailedByItself() throws Exception {
+        Files.createFile(folder.resolve("fail-start"));
+        before("list", "grep -q kill calls && [ ! -e late ] && touch late running/shop && exit");
+
+        fixture.start(1, "shop");
+
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
+        assertThat(folder.resolve("running/shop")).doesNotExist();
+    }
+
+    @Test
+    void andOneThatAppearsLongAfterItsRunWasGivenUp() throws Exception {
+        wakeShop();
+        fixture.tell(guard -> guard.kill(1));
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
+
+        Path late = Files.createFile(folder.resolve("running/shop"));
+
+        eventually("it is killed", () -> !Files.exists(late));
+    }
+
+    @Test
     void listingThatIsTooLongToReadConfirmsNothing() throws Exception {
         wakeShop();
         Files.createFile(folder.resolve("lie-stop"));
@@ -198,7 +259,8 @@ class GuardedDriverTest {
                 echo $width >>widths; sleep 0.3""");
         int apps = 2 * FreezeTiming.ROUND + 1;
         wake(apps);
-        eventually("the time covers three rounds, and one of thaws", () -> fixture.outlook.freezeMillis() == 3750);
+        eventually(
+                "the time covers three rounds, and one for the switch", () -> fixture.outlook.freezeMillis() == 3750);
         assertThat(fixture.outlook.wantedMillis()).isGreaterThan(3750);
         assertThat(frozen()).isZero();
 

@@ -1,6 +1,7 @@
 package lamplighter.box.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static lamplighter.box.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -31,6 +32,26 @@ class ListeningSocketTest {
                         .orElseThrow()
                         .mayBeHeldBy(Integer.parseInt(arguments[0])));
             }
+        }
+    }
+
+    @Test
+    void aProcessHoldsItsSocketThoughItsMainThreadHasEnded() throws Exception {
+        String script = APP.replace(
+                "sys.stdin.read()",
+                "import ctypes, threading; threading.Thread(target=sys.stdin.read).start(); ctypes.CDLL(None).pthread_exit(0)");
+        Process app = new ProcessBuilder("python3", "-c", script).start();
+        try {
+            int port = Integer.parseInt(app.inputReader(UTF_8).readLine());
+            eventually(
+                    "its main thread has ended",
+                    () -> Files.readString(Path.of("/proc/" + app.pid() + "/status"))
+                            .contains("zombie"));
+
+            assertThat(ListeningSocket.on(port).orElseThrow().mayBeHeldBy((int) app.pid()))
+                    .isTrue();
+        } finally {
+            app.destroyForcibly();
         }
     }
 

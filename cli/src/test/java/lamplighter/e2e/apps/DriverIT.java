@@ -103,6 +103,85 @@ class DriverIT {
     }
 
     @Test
+    void itDoesSoTooIfItSpellsTheEndpointOtherwise() throws IOException {
+        Daemon box = startBox("[ -e broken ] && exit 1");
+        edge.served("shop.test");
+        long lastResort = switchOf(box);
+        Path broken = Files.createFile(dir.resolve("broken"));
+        killAgentAndGuard(box);
+        Daemon.signal("STOP", List.of(ProcessHandle.of(lastResort).orElseThrow())); // Or it would end by itself.
+        Files.delete(broken);
+
+        startBox(List.of("/bin/sh", "-c", "LAMPLIGHTER_ENDPOINT=$LAMPLIGHTER_ENDPOINT/ exec \"$@\"", "sh"), "");
+
+        edge.served("shop.test");
+        assertThat(Probe.isAlive(lastResort)).isFalse();
+    }
+
+    @Test
+    void theAgentMakesNoCallWhileTheSwitchIsFreezing() throws Exception {
+        Daemon box = startBox("""
+                if [ -e slow ] && [ $1 = freeze ]; then
+                  mkdir first && sleep 1.5 && touch first/over
+                  [ -e first/over ] || touch together
+                fi
+                """);
+        edge.served("shop.test");
+        long lastResort = switchOf(box);
+        Files.createFile(dir.resolve("slow"));
+
+        guardOf(box).destroyForcibly();
+
+        assertThat(box.process().waitFor()).isOne();
+        Probe.awaitGone(List.of(lastResort));
+        assertThat(dir.resolve("together")).doesNotExist();
+    }
+
+    @Test
+    void aStartThatADaemonFinishesAfterTheGuardHasDiedIsEndedBeforeTheSeal() throws Exception {
+        // Only the agent's own calls count: the first listing misses the app, and the later ones have it.
+        Daemon box = startBox("""
+                [ $1 = start ] && touch began && exec sleep 600
+                [ -e began ] && case $1 in
+                  list) [ -e late ] && [ ! -e killed ] && echo shop.test; touch late; exit ;;
+                  kill) [ -e late ] && touch killed; exit ;;
+                esac
+                """);
+        cluster.awaitSettled(1);
+        Thread.startVirtualThread(() -> edge.awaitReply("shop.test", _ -> Files.exists(dir.resolve("began"))));
+        await().atMost(PATIENCE).until(() -> Files.exists(dir.resolve("began")));
+        ProcessHandle guard = guardOf(box);
+        Daemon.signal("STOP", List.of(guard));
+        ProcessHandle.of(switchOf(box)).orElseThrow().destroyForcibly();
+        guard.descendants().forEach(ProcessHandle::destroyForcibly);
+        Files.deleteIfExists(dir.resolve("late"));
+
+        guard.destroyForcibly();
+
+        assertThat(box.process().waitFor()).isOne();
+        assertThat(dir.resolve("killed")).exists();
+    }
+
+    @Test
+    void aRequestThatComesWhileTheAppsAreFrozenAndTheLeaseStillRunsWaitsForTheHeir() throws Exception {
+        cluster.ok("cluster", "set", "rebalance=off");
+        Daemon box = startBox("");
+        edge.served("shop.test");
+        long app = pidOf("shop.test");
+        cluster.box("b");
+        cluster.awaitSettled(2);
+        cluster.store().signal("STOP");
+        await().atMost(PATIENCE).pollInterval(Duration.ofMillis(20)).until(() -> Probe.state(app) == 'T');
+
+        var reply = CompletableFuture.supplyAsync(() -> edge.request("POST", "shop.test", "/"));
+        await().atMost(PATIENCE).until(() -> box.log().contains("the lease lapsed"));
+        box.kill();
+        cluster.store().signal("CONT");
+
+        assertThat(reply.join().statusCode()).as("no app has seen it").isIn(200, 503);
+    }
+
+    @Test
     void anAddressThatHasPassedToAnotherAppGetsNoRequestOfTheFirst() throws IOException {
         // As a container's address does, the port goes to the next app that starts after its holder has crashed.
         startBox("""
@@ -259,7 +338,7 @@ class DriverIT {
         edge.served("shop.test");
         long app = pidOf("shop.test");
         try (var objects = cluster.storedObjects()) {
-            await().atMost(PATIENCE).until(() -> objects.text("beats/a").contains("\"leaseMillis\":2000,"));
+            await().atMost(PATIENCE).until(() -> objects.text("beats/a").contains("\"leaseMillis\":3000,"));
         }
 
         Daemon.signal("STOP", List.of(guardOf(box), cluster.store().process().toHandle()));
@@ -437,7 +516,7 @@ class DriverIT {
     /** The preamble is run in the test's folder before each call of the example driver. */
     private Daemon startBox(List<String> wrapper, String preamble) throws IOException {
         Path driver = Files.writeString(
-                Files.createTempFile(dir, "driver", ""),
+                dir.resolve("driver"),
                 "#!/bin/sh\ncd '" + dir + "'\n" + preamble + "\nexec '" + Probe.EXAMPLE + "/driver.py' \"$1\"\n");
         Files.setPosixFilePermissions(driver, PosixFilePermissions.fromString("rwx------"));
         // A copy, because the cluster ends by killing whatever runs from its folder.

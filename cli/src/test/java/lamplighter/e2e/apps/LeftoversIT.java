@@ -151,6 +151,32 @@ class LeftoversIT {
     }
 
     @Test
+    void anAppThatWaitsForItsDaemonsAtSigtermSeesThemGo() throws IOException {
+        // Three in turn, since the guard also clears zombies away now and then for other reasons.
+        Path app = script("app", """
+                stop() {
+                  for _ in 1 2 3; do
+                    daemon=$(sleep 0.1 >/dev/null & echo $!)
+                    while kill -0 $daemon; do sleep 0.02; done
+                  done
+                  touch saved
+                  exit
+                }
+                trap stop TERM
+                ./probe.py &
+                while :; do sleep 1; done
+                """);
+        String[] flags = probe.boxFlags("--stop-timeout=15s");
+        flags[0] = "--app-command=" + app;
+        Daemon box = cluster.box("a", flags);
+        edge.served("shop.test");
+
+        assertThat(box.terminate()).isZero();
+
+        assertThat(dir.resolve("saved")).exists();
+    }
+
+    @Test
     void theAgentFreezesTheAppsAtALapseThoughItsGuardHasStalled() {
         Daemon box = cluster.box("a", probe.boxFlags());
         long generation =

@@ -35,6 +35,8 @@ final class LeaseKeeper {
     private final Apps apps;
     private final Runnable onConfirmed;
     private @Nullable LocalTick lapsedAt;
+    private Duration room = Duration.ZERO;
+    private long firstBeatWithRoom;
 
     /** @param onConfirmed runs whenever the lease begins to run on beats */
     LeaseKeeper(
@@ -75,6 +77,21 @@ final class LeaseKeeper {
     /** Only for a member. */
     FreezeRoom freezeRoom() {
         return new FreezeRoom(follower.roster().timings(), apps.freezeTime(), apps.freezeLead());
+    }
+
+    void composing(long beat) {
+        Duration wanted = apps.freezeTime();
+        if (!wanted.equals(room)) {
+            room = wanted;
+            firstBeatWithRoom = beat;
+        }
+    }
+
+    void landed(long beat) {
+        vouching.beatLanded(beat);
+        if (beat >= firstBeatWithRoom) {
+            apps.roomStated(room);
+        }
     }
 
     boolean hasLapsedFor(Duration span) {

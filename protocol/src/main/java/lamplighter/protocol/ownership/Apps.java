@@ -27,6 +27,9 @@ public interface Apps {
         return freezeTime();
     }
 
+    /** A beat has been stored whose lease was made for that {@link #freezeTime}. */
+    default void roomStated(Duration freezeTime) {}
+
     /** Whether the box is to ride out outages. Its lease cannot grow in one, so {@link #freezeTime} must look ahead. */
     default void setRidesOut(boolean ridesOut) {}
 

@@ -52,13 +52,13 @@ class SlowFreezeTest extends Incident {
 
     /** The times are those of a driver's guard with 1, 2, 4, 7 and 11 rounds of apps. */
     @ParameterizedTest
-    @CsvSource({"0.75, 0.75", "3.85, 2.75", "6.65, 4.75", "10.85, 7.75", "16.45, 11.75"})
+    @CsvSource({"0.75, 0.75", "1.75, 1.75", "3.85, 2.75", "6.65, 4.75", "10.85, 7.75", "16.45, 11.75"})
     void noFreezeFallsDueInAnOutageOfFiveSeconds(double wanted, double lead) {
         assertThat(leastLeftInOutages(Settings.DEFAULT, 5, wanted, lead)).isGreaterThan(seconds(lead));
     }
 
     @ParameterizedTest
-    @CsvSource({"0.75, 0.75", "3.85, 2.75", "5.25, 3.75", "6.65, 4.75"})
+    @CsvSource({"0.75, 0.75", "1.75, 1.75", "3.85, 2.75", "5.25, 3.75", "6.65, 4.75"})
     void norInOneOfFourteenWithWitnesses(double wanted, double lead) {
         assertThat(leastLeftInOutages(WITNESSED, 14, wanted, lead)).isGreaterThan(seconds(lead));
     }
