@@ -43,7 +43,7 @@ def call_state_api(method: str, body: bytes | None = None) -> str:
 
 
 class Cache:
-    """This box's copies of the app's chunks. Each is checked when it is used, so any may be stale, torn or lost."""
+    """This box's copies of the app's chunks. Any may be stale, torn or unreadable, which costs only a download."""
 
     def __init__(self) -> None:
         """Makes a folder that only this app's user can enter."""
@@ -70,7 +70,8 @@ class Cache:
     def _keep_only(self, names: set[str]) -> None:
         for file in self.folder.iterdir():
             if file.name not in names:
-                file.unlink()
+                with contextlib.suppress(OSError):
+                    file.unlink()
 
     def _get_unless_deleted(self, name: str) -> None:
         try:
@@ -81,12 +82,15 @@ class Cache:
 
     def _get(self, name: str) -> bytes:
         file = self.folder / name
-        if file.exists() and is_named(content := file.read_bytes(), name):
-            return content
+        with contextlib.suppress(OSError):
+            if is_named(content := file.read_bytes(), name):
+                return content
         if not is_named(content := blobs.call("GET", name), name):
             raise OSError(f"{name} is damaged")
         self.downloaded.append(name)
-        file.write_bytes(content)
+        with contextlib.suppress(OSError):
+            file.unlink(missing_ok=True)
+            file.write_bytes(content)
         return content
 
 

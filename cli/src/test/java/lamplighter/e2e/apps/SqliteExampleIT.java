@@ -15,6 +15,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -58,6 +59,31 @@ class SqliteExampleIT {
             cluster.ok("hosts", "add", HOST, "--app", "a".repeat(253));
             box(cluster, "box");
             servedBy(cluster.edge("e"), "box");
+        }
+    }
+
+    @Test
+    void cachedFilesThatCanBeNeitherReadNorReplacedCostOnlyADownload() throws IOException {
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", HOST);
+            box(cluster, "box");
+            Daemon edge = cluster.edge("e");
+            servedBy(edge, "box");
+            assertThat(edge.request("POST", HOST, "/").statusCode()).isEqualTo(200);
+            cluster.ok("apps", "restart", HOST);
+            servedBy(edge, "box");
+
+            assertThat(cachedFiles()).isNotEmpty();
+            for (Path file : cachedFiles()) {
+                Files.delete(file);
+                Files.createDirectories(file.resolveSibling(file.getFileName() + "-stale"));
+                Files.createDirectory(file);
+            }
+            cluster.ok("apps", "restart", HOST);
+
+            assertThat(servedBy(edge, "box").path("downloaded_at_start").asInt())
+                    .isPositive();
+            assertThat(edge.request("GET", HOST, "/1").statusCode()).isEqualTo(200);
         }
     }
 
@@ -151,13 +177,17 @@ class SqliteExampleIT {
 
     /** One block of each then reads as zeros. */
     private void spoilEveryCachedFile() throws IOException {
-        try (Stream<Path> files = Files.walk(dir.resolve("cache"))) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                try (var disk = new RandomAccessFile(file.toFile(), "rw")) {
-                    disk.seek(5 * 4096);
-                    disk.write(new byte[4096]);
-                }
+        for (Path file : cachedFiles()) {
+            try (var disk = new RandomAccessFile(file.toFile(), "rw")) {
+                disk.seek(5 * 4096);
+                disk.write(new byte[4096]);
             }
+        }
+    }
+
+    private List<Path> cachedFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(dir.resolve("cache"))) {
+            return files.filter(Files::isRegularFile).toList();
         }
     }
 
