@@ -18,3 +18,22 @@ Does an outage seal a healthy box, or move a slot, when every box is a process w
 - **0.5.0 did worse after the 15 s outage:** about a second slower at the median, and two runs failed reads where the target is none. The last run also gave 151 `box-silent`. Neither was traced, since the logs were not kept.
 - Hundreds of reads wait in the 5 s outage with either release, where earlier runs had 2 to 27. That was not traced either.
 - The 70 s outage of `bucket-outages` was not run.
+
+## The 15 s outage again, after silent deaths
+
+The same machine and fleet, with 0.5.0 at d438075, after the rework of [F55](bugs/F55-throttled-writes-seal-live-boxes.md). Each run is `outages` cut to 105 s: from 15 s on, 25 boxes lose power within 35 s, and the 15 s outage comes
+at 70 s. No run broke a promise, sealed a healthy box, moved a slot without cause or failed a bystander's request.
+
+| release | seed | dark p50 / p99 / max, s | victims' failed reads | write p50, ms | gets a second | outage: reads failed; all served again, s | cores waited for the host, s |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 837542827 | 6.97 / 7.96 / 10.13 | 23 | 96 | 154 | 0; 5.74 | 498 |
+| 0.5.0 | 424200937 | 6.92 / 7.65 / 8.01 | 14 | 79 | 247 | 0; 3.27 | 337 |
+| 0.4.0 | 292410864 | 6.94 / 7.56 / 7.86 | 18 | 100 | 144 | 0; 2.34 | 539 |
+| 0.5.0 | 286404162 | 6.93 / 7.75 / 9.57 | 11 | 78 | 250 | 0; 2.96 | 3 |
+| 0.4.0 | 454462030 | 6.76 / 7.80 / 7.91 | 34 | 78 | 151 | 0; 2.50 | 12 |
+| 0.5.0 | 249797750 | 7.11 / 7.72 / 9.92 | 134 | 83 | 245 | 0; 2.21 | 3 |
+
+- The difference after the outage did not repeat. That does not say whether it was noise or has been fixed, since the code and the scenario both differ.
+- The 100 more gets a second are the owners' checks of their bindings ([K15](bugs/K15-owner-discards-the-only-copy.md)). Puts and lists are the same.
+- The first three runs shared their host, so 0.4.0's slower writes there are no gain of 0.5.0's.
+- 112 of the last run's failures came within two seconds, so they are probably one hot hostname's.

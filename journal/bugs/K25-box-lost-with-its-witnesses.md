@@ -24,7 +24,8 @@ The rest of the fleet receives the same messages in the partition, so that heir 
 Clocks do not help, since the runs agree on them. Nor does a restarted machine under the same name, unless it can prove that it is the same machine and that the old processes are gone.
 More witnesses make the case rarer, and a limit on the ride gives up 1. The default, `ride-out=off`, gives up 1 altogether.
 
-**What the proof does not cover.** A machine that has restarted could prove just that, from a disk of its own and the kernel's boot id. That would end the wait after a power cut once the machines are back, and was not tried.
-Nor were the waits for a box whose beat was deleted, or written after a step back of the store's clock: there the witnesses may be alive, and it is only unknown which they are.
+**What the proof does not cover.** A machine that has restarted might seem to prove just that, from a disk of its own and a new boot id. It does not: a copy of that disk, booted while the first machine rides on, shows the same, and
+booting a snapshot is how a lost cloud machine is usually replaced. Only the operator, or the hardware, knows which it is.
+Nothing was tried for the waits for a box whose beat was deleted, or written after a step back of the store's clock: there the witnesses may be alive, and it is only unknown which they are.
 
 **Test.** `aRidingBoxThatDiesWithItsWitnessesIsReplacedWithoutAnOperator` in `KnownGapsTest`, expected to fail.
