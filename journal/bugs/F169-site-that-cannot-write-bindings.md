@@ -1,15 +1,31 @@
-# F169: a site that beats and cannot write bindings keeps orphans for over 60 s (open)
+# F169: a site that beats and cannot write bindings keeps orphans for over 60 s (fixed, except in a brown-out)
 
-**Found by** the simulator's campaign at the reference size, seed 1070600014 at 7e5aee6, with the new fault `BINDINGS_UNWRITABLE`.
+**Found by** the simulator's campaign at the reference size, seed 1070600014 at 7e5aee6, with the new fault `BINDINGS_UNWRITABLE`. All figures are simulated.
 
-**How it shows.** A third of 600 boxes lose their writes of bindings when most slots have been claimed. The last slot has an owner after 64 to 79 s, in three draws. If the fault begins before half are claimed, it takes 24 to 26 s.
+**How it showed.** A third of 600 boxes lose their writes of bindings when most slots have been claimed. The last slot had an owner after 64 to 79 s.
+Small forms were seed 1070705073 at 7570067, and seeds 1071544645, 1071660627, 1071663732, 1071669895, 1071672862 and 1071679723 at d438075. Each has that fault on several boxes.
 
-**Cause**, by reading. A box calls itself unwell only once a claim of its own has hung for 15 s. Those of the site that had finished look well, and are made heirs and standbys. Each of them in turn costs 15 s more.
+**Causes and fixes.** None touches what a claim or a seal must prove: they only choose who tries.
 
-Seed 1070705073 at 7570067 is a small form. Of three boxes, the heir cannot write bindings, one is unwell, and the edge cannot reach the third. A released slot was still dark after 68 s, probably because no box counted as an able standby. It is not scripted.
+| cause | fix |
+|---|---|
+| A box said nothing until a claim had hung for 15 s, so each box that only looked well cost 15 s. | It goes on probation after eight resend times, usually 4 s, if its beats land and no binding is throttled. That brings in standbys, and empties nobody. |
+| Emptying an unwell heir named a new heir and dropped the standby, so the chain began again. | The standby becomes the heir, as after a death. |
+| Standbys were drawn from the same site. | They come from pools with few boxes that are unwell or on probation. |
+| With every other box unwell, on probation or unreachable, no standby was named. In seed 1071544645 two boxes on probation could have claimed. | The slot of an unwell heir is opened to all, with the heir in the standby's place. The unfit try it after 5 s. A 0.4.0 box reads that as an ordinary open slot. |
+| A box tried only twice its share of open slots, which in a small fleet may leave some out. | It tries as many as a second of the spare rate allows, if that is more. |
 
-**Tried.** No fix. It was found too late.
+The same four draws take 11 to 23 s; without the rule about pools, 23 to 38 s.
 
-**Left to try.** Give no orphans to a pool of which several boxes are unwell, as `Fitness` does for one that is unreachable.
+**A wrong step.** With standbys gathered in one pool, levelling took them for load and moved slots that were served, whose releases then hung. `whenNoBoxCanWriteABindingOnlyTheDeadBoxsSlotsGoDark`
+caught it. Levelling does not count standbys' slots.
 
-**Test.** `orphansAreReboundThoughASiteCannotWriteBindings` in `KnownGapsTest`, expected to fail.
+**What is left.** The same site in the worst brown-out, which is more failure than a brown-out has. One death is then rebound in 41 s (56 s before), but the orphans of 10 to 200 deaths mostly miss the 60 s.
+They did before too. Heirs of the unwell boxes' slots poll for releases that never come, and their reads fill the bucket.
+Two remedies were tried and not committed, since neither kept the deadline: trying fewer open slots on a slow bucket, and polling every 15 s there.
+Left to try: do not empty a box whose claims hang, since it closes no slot anyway.
+
+**Tests.** In `UnwritableBindingsTest`: `orphansAreReboundThoughASiteCannotWriteBindings`, `aSiteIsReplacedWhileAnotherCannotWriteBindings`, `theOneBoxThatCanWriteBindingsTakesTheOrphansThoughItIsUnwell` and
+`anOrphanIsTakenAgainWhenTheBoxThatStoodInDies`. What is left: `aSiteIsReplacedInABrownOutWhileAnotherCannotWriteBindings` in `KnownGapsTest`, expected to fail.
+
+**Cost.** If writes of bindings stall for 4 to 15 s in a failover, standbys read the slots of those heirs, and an orphan may move twice. Not measured.

@@ -274,7 +274,7 @@ final class Incarnation {
                             agent.isDraining(),
                             complaint(),
                             edgeSessions.complainants(),
-                            holdings != null && holdings.isBehind()),
+                            holdings != null && holdings.isBehind(beatWriter.steadySince())),
                     strikes.stated(),
                     holdings == null ? Beat.Load.NONE : holdings.load(),
                     vouching.beatSent());

@@ -56,6 +56,7 @@ final class Claim {
     private @Nullable Job queued;
     private int requestsLeft;
     private @Nullable LocalTick callingSince;
+    private @Nullable LocalTick writingSince;
     private @Nullable Owner blockedBy;
     private @Nullable Consumer<Job> writeOverEarlyRead;
     private Duration wait = FIRST_WAIT;
@@ -94,6 +95,10 @@ final class Claim {
 
     boolean isCallingFor(Duration span) {
         return callingSince != null && context.elapsed(callingSince, span);
+    }
+
+    boolean isWritingFor(Duration span) {
+        return writingSince != null && context.elapsed(writingSince, span);
     }
 
     void rosterChanged() {
@@ -199,8 +204,7 @@ final class Claim {
                 || owner.equals(ownership.self())
                 || ownership.roster().hasLeft(owner)) {
             write(binding, found.tag(), found.now(), epoch, job);
-        } else if (!isHeir(ownership.self())
-                && ownership.roster().standbyNumber(slot) != ownership.self().number()) {
+        } else if (!isHeir(ownership.self()) && !isNextAfter(owner)) {
             finish(null, job); // It was open to all, and is no orphan.
         } else {
             block(owner, binding, found.tag(), epoch);
@@ -216,7 +220,9 @@ final class Claim {
             RosterHead head = Objects.requireNonNull(ownership.follower().head());
             order.purge().keySet().forEach(app -> ownership.apps().deleted(AppLife.of(app, next, head)));
         }
+        writingSince = context.now();
         ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
+            writingSince = null;
             switch (outcome) {
                 case ConditionalWrite.Landed landed -> {
                     ownership.reads().wrote(next);
@@ -261,6 +267,12 @@ final class Claim {
             retry = context.after(context.jitter(wait), this::queue);
             wait = Spans.min(LONGEST_WAIT, wait.multipliedBy(2));
         }
+    }
+
+    /** A box that stands in may die too, and the roster would then not change for this slot. So the others wait on. */
+    private boolean isNextAfter(Owner owner) {
+        return ownership.roster().standbyNumber(slot) == ownership.self().number()
+                || (ownership.roster().lacksStandby(slot) && !isHeir(owner));
     }
 
     private boolean isFirstStandby() {

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.bucket.BucketHealth;
 import lamplighter.protocol.budget.Budget;
 import lamplighter.protocol.budget.Priority;
 import lamplighter.protocol.cluster.BoxState;
@@ -23,6 +24,7 @@ import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,9 @@ public final class Holdings {
     }
 
     private static final Duration STUCK = Duration.ofSeconds(15);
+
+    /** A claim hangs once it has had no verdict for this many times the wait before a call is sent again. */
+    private static final int HANGING_IN_RESENDS = 8;
 
     /** The owner reads the roster and writes the release, and some calls are slow. */
     private static final int RELEASE_IN_CALLS = 4;
@@ -123,9 +128,22 @@ public final class Holdings {
         return !isClaiming() && budget.fleetNeeds().compareTo(Duration.ofSeconds(1)) <= 0;
     }
 
-    /** Whether it has claims to make over a path to the bucket that is too slow for them to be on time. */
-    public boolean isBehind() {
-        return context.bucketHealth().isLagging() && isClaiming();
+    /**
+     * Whether its claims will be late: its path to the bucket is too slow, or one of them hangs while its beats land. That
+     * only brings in standbys, so it is said long before the box is {@linkplain #isStuck stuck}.
+     *
+     * @param beatsSteadySince since when no beat has had to wait out an outage
+     */
+    public boolean isBehind(LocalTick beatsSteadySince) {
+        BucketHealth health = context.bucketHealth();
+        Duration hanging = health.resendAfter().multipliedBy(HANGING_IN_RESENDS);
+        // A throttle holds up every box alike. Only those of writes are known by their prefix.
+        boolean throttled = health.throttling(context.now()) || health.throttledLately(context.now());
+        return (health.isLagging() && isClaiming())
+                || (context.elapsed(beatsSteadySince.orLater(health.bindingThrottledAt()), hanging)
+                        && claims.values().stream()
+                                .anyMatch(claim ->
+                                        throttled ? claim.isWritingFor(hanging) : claim.isCallingFor(hanging)));
     }
 
     private boolean isClaiming() {
@@ -165,13 +183,13 @@ public final class Holdings {
         int requests = requestsFor(roster, moves, standbys.length);
         budget.fleetGiven(requests, 3 * roster.slots() + roster.members().size());
         reconciled = roster;
+        openSlots.follow(roster, moves, standbys);
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);
         claimMoved(roster, moves);
         IntStream.of(standbys)
                 .filter(slot -> roster.standbyNumber(slot) == self.number())
                 .forEach(slot -> claimIfDue(slot, Claim::queue));
-        openSlots.follow(roster, moves, standbys);
         if (requests > 0) {
             int releases = (int) held.keySet().stream()
                     .filter(slot -> !ownership.shouldHold(slot))
@@ -276,8 +294,14 @@ public final class Holdings {
 
     private boolean isLeaving(Roster roster) {
         Member member = roster.member(self.number());
+        return member == null || member.state() != BoxState.SERVING || isBarred(roster);
+    }
+
+    private boolean isBarred(Roster roster) {
+        Member member = roster.member(self.number());
         return member == null
-                || member.state() != BoxState.SERVING
+                || member.state() == BoxState.DRAINING
+                || member.state() == BoxState.EVICTED
                 || roster.drained().contains(self.box());
     }
 
@@ -393,7 +417,8 @@ public final class Holdings {
             return !emptying
                     && (roster.heirNumber(slot) == self.number()
                             || roster.standbyNumber(slot) == self.number()
-                            || (roster.isOpenToAll(slot) && !isLeaving(roster)));
+                            || (roster.isOpenToAll(slot) && !isLeaving(roster))
+                            || (openSlots.standsIn(slot, roster) && !isBarred(roster)));
         }
 
         @Override

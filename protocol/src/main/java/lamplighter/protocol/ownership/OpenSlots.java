@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -15,13 +16,19 @@ import lamplighter.protocol.time.LocalTick;
 /**
  * Picks the slots that this box tries, of those that are {@linkplain Roster#isOpenToAll open to all}. Every box reads what
  * it picks, so it picks only a few, and only slots that have changed heir lately: no other is an unclaimed orphan.
+ * Those that {@linkplain Roster#lacksStandby lack a standby} have nobody else to count on, so any of them may be picked.
  */
 final class OpenSlots {
     /** Edges tell the standby at once. The rest come later, and spread out, so that few race for a slot. */
     private static final Duration STANDBY_FIRST = Duration.ofSeconds(2);
 
+    /** An unwell heir may yet claim, and the box that picks its slot may be one that edges cannot reach. */
+    private static final Duration HEIR_FIRST = Duration.ofSeconds(5);
+
     private final Context context;
     private final IntConsumer tryToClaim;
+    private final BitSet standingIn = new BitSet();
+    private Roster known = Roster.EMPTY;
     private BitSet moved = new BitSet();
     private BitSet movedBefore = new BitSet();
     private LocalTick movedSince;
@@ -40,16 +47,39 @@ final class OpenSlots {
             movedSince = context.now();
         }
         moves.stream().filter(move -> move.from() != 0).forEach(move -> moved.set(move.slot()));
+        known = roster;
+        IntStream.of(standbys).forEach(standingIn::clear);
         var open = new ArrayList<>(IntStream.of(standbys)
-                .filter(slot -> roster.isOpenToAll(slot) && (moved.get(slot) || movedBefore.get(slot)))
+                .filter(slot -> roster.lacksStandby(slot) || (roster.isOpenToAll(slot) && hasMovedLately(slot)))
                 .boxed()
                 .toList());
+        int boxes = Math.max(1, roster.members().size());
         Collections.shuffle(open, context.random());
-        // Twice what a box holds, so that every box tries all the slots of one death.
-        open.stream()
-                .limit(2L
-                        * Math.ceilDiv(
-                                roster.slots(), Math.max(1, roster.members().size())))
-                .forEach(slot -> context.after(context.jitter(STANDBY_FIRST), () -> tryToClaim.accept(slot)));
+        open.sort(Comparator.comparing(slot -> !hasMovedLately(slot)));
+        // Twice what a box holds, so that every box tries all the slots of one death; or its part of a second's
+        // requests.
+        long most = Math.max(
+                2L * Math.ceilDiv(roster.slots(), boxes),
+                (long) roster.timings().spareRate() / boxes);
+        open.stream().limit(most).forEach(slot -> pick(slot, roster.lacksStandby(slot)));
+    }
+
+    /** Whether this box has picked a slot that lacks a standby, and acts as one. */
+    boolean standsIn(int slot, Roster roster) {
+        return standingIn.get(slot) && roster.lacksStandby(slot);
+    }
+
+    private void pick(int slot, boolean standIn) {
+        int heir = known.heirNumber(slot);
+        context.after(context.jitter(STANDBY_FIRST).plus(standIn ? HEIR_FIRST : Duration.ZERO), () -> {
+            if (standIn && known.heirNumber(slot) == heir) {
+                standingIn.set(slot);
+            }
+            tryToClaim.accept(slot);
+        });
+    }
+
+    private boolean hasMovedLately(int slot) {
+        return moved.get(slot) || movedBefore.get(slot);
     }
 }

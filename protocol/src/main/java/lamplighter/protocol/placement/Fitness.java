@@ -22,8 +22,8 @@ import lamplighter.protocol.roster.Roster;
 public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> leaving) {
     /** However many say that they are unwell, no more than this share of the fleet is emptied for it. */
     private static final double MOST_SICK_SHARE = 0.2;
-    /** A pool takes no slots while more than this share of it, and more than one box, is unreachable. */
-    private static final double CUT_POOL_SHARE = 0.05;
+    /** A trouble is taken to be a whole pool's once more than this share of it, and more than one box, has it. */
+    private static final double POOL_WIDE_SHARE = 0.05;
 
     /**
      * @param overdue members whose beats are late, and which may be the next to be sealed
@@ -41,8 +41,10 @@ public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> le
         Predicate<Member> sound =
                 staying.and(sick.or(unreachable).negate()).and(member -> member.state() != BoxState.PROBATION);
 
-        List<Member> fit =
-                outsideCutPools(all.stream().filter(sound.and(overdue.negate())).toList(), all);
+        // The boxes of a pool that is cut off say so a moment apart. Those that have yet to must not be given its
+        // slots.
+        List<Member> fit = outsidePoolsOf(
+                unreachable, all.stream().filter(sound.and(overdue.negate())).toList(), all);
         List<Member> lastResort = Stream.of(
                         staying.and(overdue.or(unreachable).negate()),
                         going.negate().and(overdue.negate()).and(staying),
@@ -69,15 +71,12 @@ public record Fitness(List<Member> fit, List<Member> lastResort, Set<Integer> le
         return new Fitness(fit, lastResort, leaving);
     }
 
-    /** The boxes of a pool that is cut off say so a moment apart. Those that have yet to must not be given its slots. */
-    private static List<Member> outsideCutPools(List<Member> fit, List<Member> all) {
+    /** Those of the fit whose pool has few troubled boxes, or all of them if no pool has. */
+    static List<Member> outsidePoolsOf(Predicate<Member> troubled, List<Member> fit, List<Member> all) {
         Map<String, List<Member>> pools = all.stream()
                 .collect(Collectors.groupingBy(member -> member.profile().pool()));
         pools.values()
-                .removeIf(pool -> pool.stream()
-                                .filter(member -> member.state() == BoxState.UNREACHABLE)
-                                .count()
-                        <= Math.max(1, CUT_POOL_SHARE * pool.size()));
+                .removeIf(pool -> pool.stream().filter(troubled).count() <= Math.max(1, POOL_WIDE_SHARE * pool.size()));
         List<Member> outside = fit.stream()
                 .filter(member -> !pools.containsKey(member.profile().pool()))
                 .toList();

@@ -11,13 +11,16 @@ final class Loads {
     final int[] held;
     final double[] share;
 
-    /** @param coming slots that these members are about to be given, besides those that they have */
+    /**
+     * @param coming slots that these members are about to be given, besides those that they have. With none, standbys'
+     *     slots do not count: they may never come, and are no reason to move others.
+     */
     Loads(Roster roster, List<Member> members, int coming) {
         this.members = members;
         int[] all = byIndex(roster);
         roster.standbysSince(Roster.EMPTY)
                 .map(slot -> roster.indexOf(roster.standbyNumber(slot)))
-                .filter(index -> index >= 0)
+                .filter(index -> coming > 0 && index >= 0)
                 .forEach(index -> all[index]++);
         held = members.stream()
                 .mapToInt(member -> all[roster.indexOf(member.number())])

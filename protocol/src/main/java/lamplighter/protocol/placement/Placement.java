@@ -19,16 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class Placement {
     private Placement() {}
 
-    /** Pairs of a slot and its new heir's number. A standby that is still fit takes the place of an heir that has left. */
+    /** Pairs of a slot and its new heir's number. A standby that is still fit goes first, since it may hold the slot already. */
     public static int[] heirs(Roster roster, Fitness fitness) {
         Set<Integer> able = fitness.lastResort().stream().map(Member::number).collect(Collectors.toSet());
         IntStream.Builder promoted = IntStream.builder();
         IntStream.Builder unplaced = IntStream.builder();
         for (int slot = 0; slot < roster.slots(); slot++) {
-            boolean gone = roster.heir(slot) == null;
-            if (gone && able.contains(roster.standbyNumber(slot))) {
+            boolean vacant = roster.heir(slot) == null || givesUpSlots(roster.heir(slot), fitness);
+            if (vacant && able.contains(roster.standbyNumber(slot))) {
                 promoted.add(slot).add(roster.standbyNumber(slot));
-            } else if (gone || givesUpSlots(roster.heir(slot), fitness)) {
+            } else if (vacant) {
                 unplaced.add(slot);
             }
         }

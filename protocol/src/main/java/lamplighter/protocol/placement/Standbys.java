@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
 
@@ -17,6 +18,9 @@ import lamplighter.protocol.roster.Roster;
  * take a slot from a member (rule 9), so a false alarm costs only the reads.
  *
  * <p>A standby holds what it has claimed for as long as it is named, so one that must give its slots up is replaced too.
+ *
+ * <p>If no box is able, the slot of an unwell heir {@linkplain Roster#lacksStandby lacks a standby}, and the unfit try it. Nothing
+ * tells which of them can write a binding.
  */
 public final class Standbys {
     /** Of the spare rate, for the standbys to read the roster in. Beyond that, slots get none. */
@@ -41,10 +45,14 @@ public final class Standbys {
         long room = roster.members().size() - silent.size() <= affordable
                 ? Long.MAX_VALUE
                 : (long) affordable - roster.standbysSince(Roster.EMPTY).count();
-        List<Member> able = fitness.lastResort().stream()
-                .filter(overdue.or(suspect).negate())
-                .filter(member -> !fitness.leaving().contains(member.number()))
-                .toList();
+        // A box that has no claim to make cannot know that its site has lost the bindings, and looks well.
+        List<Member> able = Fitness.outsidePoolsOf(
+                member -> member.state() == BoxState.PROBATION || member.state() == BoxState.UNWELL,
+                fitness.lastResort().stream()
+                        .filter(overdue.or(suspect).negate())
+                        .filter(member -> !fitness.leaving().contains(member.number()))
+                        .toList(),
+                roster.members());
         IntStream.Builder pairs = IntStream.builder();
         IntStream.Builder needy = IntStream.builder();
         for (int slot = 0; slot < roster.slots(); slot++) {
@@ -52,7 +60,11 @@ public final class Standbys {
             Member heir = number == 0 ? null : roster.heir(slot);
             Member standby = number == 0 ? null : roster.member(number);
             boolean standbyLeaves = fitness.leaving().contains(number);
-            if ((heir != null && !overdue.test(heir)) || (standbyLeaves && able.isEmpty())) {
+            if (able.isEmpty() && isLeftToUnwell(roster, slot, standbyLeaves)) {
+                if (!roster.lacksStandby(slot) && (number != 0 || room-- > 0)) {
+                    pairs.add(slot).add(-roster.heirNumber(slot));
+                }
+            } else if ((heir != null && !overdue.test(heir)) || (standbyLeaves && able.isEmpty())) {
                 pairs.add(slot).add(0);
             } else if (silent.contains(roster.heirNumber(slot))
                     && (standby == null || standbyLeaves || overdue.test(standby))
@@ -65,5 +77,14 @@ public final class Standbys {
             pairs.add(placed[i]).add(roster.standbyNumber(placed[i]) == 0 ? placed[i + 1] : -placed[i + 1]);
         }
         return pairs.build().toArray();
+    }
+
+    private static boolean isLeftToUnwell(Roster roster, int slot, boolean standbyLeaves) {
+        Member heir = roster.heir(slot);
+        Member standby = roster.member(roster.standbyNumber(slot));
+        return roster.members().size() > 1
+                && heir != null
+                && heir.state() == BoxState.UNWELL
+                && (standby == null || standbyLeaves || standby.state() == BoxState.UNWELL);
     }
 }

@@ -154,6 +154,11 @@ public record Roster(
         return standbys != null && standbys.get(slot) < 0;
     }
 
+    /** Whether the slot is open to all because no box is fit to stand by. Its heir is named in the standby's place. */
+    public boolean lacksStandby(int slot) {
+        return isOpenToAll(slot) && standbyNumber(slot) == heirNumber(slot);
+    }
+
     /** The slots that have a standby, and had another or none in the earlier roster, in order. */
     public IntStream standbysSince(Roster earlier) {
         return standbys == null

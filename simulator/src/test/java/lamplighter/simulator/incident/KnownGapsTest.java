@@ -3,9 +3,7 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -72,16 +70,13 @@ class KnownGapsTest extends Incident {
 
     @Test
     @ExpectedToFail(value = "journal/bugs/F169-site-that-cannot-write-bindings.md", withExceptions = Gap.class)
-    void orphansAreReboundThoughASiteCannotWriteBindings() {
-        for (int percent = 90; percent <= 96; percent += 2) {
-            long claimed = 8192L * percent / 100;
-            build(600, 0, 8192, Settings.DEFAULT, Set.of());
-            fleet.makeCluster();
-            fleet.startBoxes();
-            runFor(20);
-            fleet.importHostnames();
-            runUntil(() -> count(Event.CLAIMED) > claimed);
+    void aSiteIsReplacedInABrownOutWhileAnotherCannotWriteBindings() {
+        for (int after = 0; after < 5; after++) {
+            settle(600, 0, 8192, Settings.DEFAULT);
+            worstBrownOut();
             pool(1).forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD));
+            runFor(after);
+            pool(2).forEach(Machine::powerOff);
 
             runWatchedBy("ReboundIn60", 70);
         }

@@ -3,11 +3,13 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.store.Load;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,73 @@ class UnwritableBindingsTest extends Incident {
 
         runFor(10);
         everythingIsServed();
+    }
+
+    /** Those of its boxes that have no claim left to make look well, and are given the orphans of the others. */
+    @ParameterizedTest
+    @ValueSource(ints = {90, 92, 94, 96})
+    void orphansAreReboundThoughASiteCannotWriteBindings(int percent) {
+        build(600, 0, 8192, Settings.DEFAULT, Set.of());
+        fleet.makeCluster();
+        fleet.startBoxes();
+        runFor(20);
+        fleet.importHostnames();
+        runUntil(() -> count(Event.CLAIMED) > 8192L * percent / 100);
+        pool(1).forEach(UnwritableBindingsTest::losesItsWrites);
+
+        assertThat(runUntil(() -> everySlotHasAnOwnerOutside(List.of()))).isLessThan(50);
+    }
+
+    @Test
+    void aSiteIsReplacedWhileAnotherCannotWriteBindings() {
+        settle(600, 0, 8192, Settings.DEFAULT);
+        pool(1).forEach(UnwritableBindingsTest::losesItsWrites);
+        List<BoxMachine> dead = pool(2);
+        dead.forEach(Machine::powerOff);
+
+        assertThat(runUntil(() -> everySlotHasAnOwnerOutside(dead))).isLessThan(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 30})
+    void theOneBoxThatCanWriteBindingsTakesTheOrphansThoughItIsUnwell(int boxes) {
+        open(boxes, 1, SLOTS, Settings.DEFAULT);
+        BoxMachine dead = owner();
+        BoxMachine last = allBut(dead).getLast();
+        last.setHealthy(false);
+        runFor(20);
+        allBut(last).forEach(UnwritableBindingsTest::losesItsWrites);
+        dead.powerOff();
+
+        assertThat(runUntilShopLeaves(dead)).isLessThan(55);
+    }
+
+    @Test
+    void anOrphanIsTakenAgainWhenTheBoxThatStoodInDies() {
+        open(4, 1);
+        BoxMachine dead = owner();
+        BoxMachine stuck = allBut(dead).getFirst();
+        allBut(stuck).stream().filter(box -> box != dead).forEach(box -> box.setHealthy(false));
+        losesItsWrites(stuck);
+        runFor(5);
+        dead.powerOff();
+        assertThat(runUntilShopLeaves(dead)).isLessThan(55);
+        runFor(10);
+
+        BoxMachine standIn = owner();
+        standIn.powerOff();
+
+        assertThat(runUntilShopLeaves(standIn)).isLessThan(30);
+    }
+
+    private boolean everySlotHasAnOwnerOutside(List<BoxMachine> dead) {
+        return IntStream.range(0, history.roster().slots())
+                .mapToObj(history::owner)
+                .allMatch(owner -> owner != null && !dead.contains(owner.agent().machine()));
+    }
+
+    private static void losesItsWrites(BoxMachine box) {
+        box.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
     }
 
     private long served() {
