@@ -110,8 +110,12 @@ public final class MembershipDiff {
         if (beat.signal() != Beat.JOINING) {
             return beat.state();
         }
-        boolean deaf = context.elapsed(observed.signalSince, HEARD_WITHIN)
-                && !context.bucketHealth().throttling(context.now());
+        // Its first beat shows nothing, and may be the last that this warden saw before an outage or a pause.
+        BucketHealth health = context.bucketHealth();
+        boolean deaf = beat.sequence() > 1
+                && health.takesBeats(context.now())
+                && context.elapsed(observed.signalSince.orLater(health.takesBeatsSince()), HEARD_WITHIN)
+                && !health.throttling(context.now());
         return deaf ? BoxState.UNWELL : member.state();
     }
 
