@@ -55,6 +55,7 @@ public final class TestWorld {
     private final SplittableRandom random;
     private long nanos;
     private long serial;
+    private Duration stampsBehind = Duration.ZERO;
     private Duration clockStep = Duration.ZERO;
     private double lostReplies;
     private @Nullable Failure outage;
@@ -242,13 +243,18 @@ public final class TestWorld {
 
     public ETag store(String key, byte[] body) {
         var tag = new ETag(Long.toString(++serial));
-        objects.put(key, new Stored(body, tag, storeTime()));
+        objects.put(key, new Stored(body, tag, new StoreTime(storeTime().epochMillis() - stampsBehind.toMillis())));
         return tag;
     }
 
     /** Makes the store's clock this much fast. */
     public void setClockStep(Duration step) {
         clockStep = step;
+    }
+
+    /** As when a balancer, whose clock is fast, writes the time of each reply. */
+    public void setStampsBehind(Duration lag) {
+        stampsBehind = lag;
     }
 
     public void erase(String key) {

@@ -184,7 +184,7 @@ public final class BeatTable {
 
     /** When a live box would have replaced the version last seen. */
     LocalTick nextDue(ObservedBeat observed) {
-        return requireNonNull(observed.age).seemsSince(context.now()).plus(periodOf(observed));
+        return observed.seemsSince(context.now()).plus(periodOf(observed));
     }
 
     /** For how long it has been seen to miss that beat, while the bucket worked. */
@@ -215,12 +215,12 @@ public final class BeatTable {
      */
     LocalTick sparedUntil(ObservedBeat observed) {
         if (mayAwaitTheRoster(observed)) {
-            return requireNonNull(observed.age).seemsSince(context.now()).plus(LONGEST_EXCUSE);
+            return observed.seemsSince(context.now()).plus(LONGEST_EXCUSE);
         }
         // A box that states the longest lease also beats seldom, so it has had no more tries than the others.
         Duration spared = Spans.max(Timings.LONGEST_LEASE, leaseOf(observed).plus(periodOf(observed)));
         return beatsAreHard() && context.elapsed(context.bucketHealth().readsReturnedAt(), Deadlines.KNOWN_AFTER_OUTAGE)
-                ? requireNonNull(observed.age).seemsSince(context.now()).plus(spared)
+                ? observed.seemsSince(context.now()).plus(spared)
                 : LocalTick.LONG_AGO;
     }
 
@@ -246,7 +246,7 @@ public final class BeatTable {
     private boolean isLeftBehind(ObservedBeat observed) {
         BucketHealth health = context.bucketHealth();
         return observed.age != null
-                && context.elapsed(observed.age.seemsSince(context.now()), LONGEST_EXCUSE)
+                && context.elapsed(observed.seemsSince(context.now()), LONGEST_EXCUSE)
                 && !context.elapsed(observed.seenAt, BucketHealth.OUTAGE)
                 && health.refusedWrites().landedOftenSince(nextDue(observed).orLater(health.readsReturnedAt()));
     }
@@ -290,12 +290,12 @@ public final class BeatTable {
                 && signal == observed.signal
                 && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)) {
             BucketHealth health = context.bucketHealth();
-            if (before.seemsSince(now).isBefore(health.takesBeatsSince())) {
+            if (observed.seemsSince(now).isBefore(health.takesBeatsSince())) {
                 calmSince = now;
             }
             // A beat that was late through an outage of everything, or that nobody was watching, says nothing of the
             // next.
-            if (health.readsReturnedAt().isBefore(before.seemsSince(now))
+            if (health.readsReturnedAt().isBefore(observed.seemsSince(now))
                     && nextDue(observed).isBefore(observed.seenAt)) {
                 lateBeats.came(observed.box);
             }

@@ -70,6 +70,9 @@ final class ObservedBeat {
     /** When the call that last showed a version began. A node that was paused handles its answer much later. */
     private LocalTick askedAt = LocalTick.LONG_AGO;
 
+    /** When the last call began that showed the version before this one. */
+    private LocalTick writtenAfter = LocalTick.LONG_AGO;
+
     /** The last watch that ended, because its version was replaced or has vanished. */
     private @Nullable BeatAge former;
 
@@ -106,6 +109,7 @@ final class ObservedBeat {
             age = age.at(storeNow);
         } else {
             former = age == null ? former : age;
+            writtenAfter = askedAt;
             renewedAt = newSignal == signal ? now : LocalTick.LONG_AGO;
             BeatAge first = BeatAge.first(tag, stamped, storeNow, now);
             // A version last seen a whole lease ago is spent, and the store's clock may have stepped since.
@@ -199,11 +203,18 @@ final class ObservedBeat {
         return read == null ? null : read.beat();
     }
 
+    /**
+     * Since when the version last seen seems to have stood. A balancer may write {@code Date} by a clock that runs ahead of the
+     * stamps, so what this node saw for itself comes first.
+     */
+    LocalTick seemsSince(LocalTick now) {
+        BeatAge watch = requireNonNull(age);
+        return watch.seemsSince(now).orLater(writtenAfter).orEarlier(watch.since());
+    }
+
     /** Since when the body last read seems to have stood, by the stamps. */
     LocalTick readSeemsSince(LocalTick now) {
-        return age != null && isRead()
-                ? age.seemsSince(now)
-                : requireNonNull(read).seemsSince();
+        return age != null && isRead() ? seemsSince(now) : requireNonNull(read).seemsSince();
     }
 
     /** Whether the last read was of the version last seen. */

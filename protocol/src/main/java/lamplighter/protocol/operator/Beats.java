@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,10 +24,15 @@ public record Beats(Session session) {
     public CompletableFuture<Optional<Stored>> read(String box) {
         return Futures.object(session.context(), Beat.key(box))
                 .thenApply(stored -> stored.flatMap(found -> Beat.decode(box, found.body())
-                        .map(beat -> new Stored(
-                                beat,
-                                found.modified(),
-                                Spans.max(Duration.ZERO, found.now().since(found.modified()))))));
+                        .map(beat -> new Stored(beat, found.modified(), ageOf(beat, found)))));
+    }
+
+    /** A balancer's {@code Date} may run ahead of the stamps. The box says by that same clock when it sent the beat, at the earliest. */
+    private static Duration ageOf(Beat beat, GetResult.Found found) {
+        StoreTime sentAfter = Objects.requireNonNullElse(beat.sentAfter(), found.modified());
+        return Spans.max(
+                Duration.ZERO,
+                Spans.min(found.now().since(found.modified()), found.now().since(sentAfter)));
     }
 
     /**

@@ -47,6 +47,7 @@ public final class Router implements Routing {
     private final Staleness staleness;
     private final Waiters waiters;
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
+    private volatile @Nullable LocalTick watchedAt;
     /** Slots from this one on were opened too lately to have been claimed. Negative before the first roster. */
     private volatile int firstNewSlot = -1;
 
@@ -232,14 +233,21 @@ public final class Router implements Routing {
     }
 
     boolean isBucketAway() {
-        return context.now().isBefore(holdForBucketUntil);
+        return wasNotRunning() || context.now().isBefore(holdForBucketUntil);
+    }
+
+    /** An edge that was paused has heard neither the bucket nor the boxes, and its requests may run before its next tick. */
+    private boolean wasNotRunning() {
+        LocalTick last = watchedAt;
+        return last != null && context.elapsed(last, BUCKET_AWAY);
     }
 
     /** Called on the protocol thread at each tick, with how long the bucket has seemed to be away. */
     void watchBucket(Duration outage) {
-        if (outage.compareTo(BUCKET_AWAY) > 0) {
+        if (outage.compareTo(BUCKET_AWAY) > 0 || wasNotRunning()) {
             holdForBucketUntil = context.now().plus(BOXES_RESUME);
         }
+        watchedAt = context.now();
     }
 
     /** Called on the protocol thread, with each roster's number of slots. */

@@ -65,6 +65,7 @@ public final class ObjectTable {
     private final List<Watcher> watchers = new ArrayList<>();
     private Log log = (_, _, _, _, _) -> {};
     private long clockOffsetMillis;
+    private long dateLeadMillis;
     private long clockSteppedAt = Long.MIN_VALUE;
     private long highestOffsetMillis;
     private long listsDeletedUntil;
@@ -99,6 +100,12 @@ public final class ObjectTable {
         clockSteppedAt = world.now();
         clockOffsetMillis += step.toMillis();
         highestOffsetMillis = Math.max(highestOffsetMillis, clockOffsetMillis);
+    }
+
+    /** As a balancer does that writes {@code Date} by its own clock. The stamps stay as they are. */
+    public void setDateAhead(Duration lead) {
+        clockSteppedAt = world.now();
+        dateLeadMillis = lead.toMillis();
     }
 
     /** Undoes every step back, so that the clock is later than any time that it has shown. */
@@ -247,7 +254,7 @@ public final class ObjectTable {
     }
 
     StoreTime date() {
-        return wholeSecond(frontEndMillis());
+        return wholeSecond(frontEndMillis() + dateLeadMillis);
     }
 
     private long frontEndMillis() {

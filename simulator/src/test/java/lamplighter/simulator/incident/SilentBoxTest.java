@@ -129,4 +129,12 @@ class SilentBoxTest extends Incident {
         }
         return sent.stream().map(this::await).toList();
     }
+
+    @Test
+    void anEdgeThatWasPausedTakesNoBoxForSilent() {
+        open(3, 1);
+        edge().pause(seconds(15));
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
 }

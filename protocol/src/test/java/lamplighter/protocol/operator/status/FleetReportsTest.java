@@ -47,6 +47,16 @@ class FleetReportsTest {
     }
 
     @Test
+    void aBalancerWhoseClockIsFastMakesNoBoxLookLapsed() {
+        cluster.add(TestCluster.numbered("a", 10));
+        cluster.startBoxes("a", "b", "c");
+        world.setStampsBehind(Duration.ofSeconds(30));
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.status().settled()).isTrue();
+    }
+
+    @Test
     void statusReadsFewBindingsEvenDuringAColdStart() {
         var wide = new TestCluster(1, 8000);
         wide.startBoxes("a", "b", "c");

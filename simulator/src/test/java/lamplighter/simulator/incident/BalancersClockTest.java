@@ -1,0 +1,31 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import lamplighter.protocol.Event;
+import lamplighter.simulator.fleet.BoxMachine;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store's {@code Date} comes from a balancer, whose clock has drifted from that of the stamps. */
+class BalancersClockTest extends Incident {
+    @ParameterizedTest
+    @ValueSource(ints = {-60, 10, 60})
+    void boxesAreDrainedTheDeadAreReplacedAndNewcomersJoin(int secondsAhead) {
+        open(6, 1);
+        fleet.store().table().setDateAhead(seconds(secondsAhead));
+        runFor(30);
+
+        BoxMachine drained = owner();
+        fleet.operator().drain(drained.name());
+        assertThat(runUntilShopLeaves(drained)).isLessThan(10);
+        assertThat(count(Event.SEALED)).isZero();
+
+        BoxMachine dead = owner();
+        dead.powerOff();
+        assertThat(runUntilShopLeaves(dead)).isLessThan(25);
+
+        dead.start();
+        assertThat(runUntil(() -> history.roster().named(dead.name()) != null)).isLessThan(15);
+    }
+}
