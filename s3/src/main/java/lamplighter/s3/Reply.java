@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.bucket.Failure.Kind;
@@ -14,6 +16,9 @@ import lamplighter.protocol.time.StoreTime;
 /** A whole reply from the store. Asking for a part that it lacks throws {@link Malformed}. */
 record Reply(int status, HttpHeaders headers, byte[] body) {
     private static final int MAX_MESSAGE = 300;
+
+    /** An MD5, or its like under encryption, and a count of parts. */
+    private static final Pattern S3_TAG = Pattern.compile("\\p{XDigit}{32}(-\\d+)?");
 
     /** The server does not answer as S3 does. */
     static final class Malformed extends RuntimeException {
@@ -59,9 +64,22 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
         return Objects.requireNonNullElse(Xml.text(text(), name), "");
     }
 
+    /**
+     * Whether it is a file that a front shows while the store is away. That has all the headers of an object, so it would pass for
+     * a corrupt one, or for a write that has landed. We store no HTML.
+     */
+    boolean isPage() {
+        if (status != 200 || body.length == 0 || !headers.contains(HttpHeaderNames.ETAG)) {
+            return false;
+        }
+        boolean isFromS3 = headers.contains("x-amz-request-id")
+                || S3_TAG.matcher(tag().value()).matches();
+        return !isFromS3 || AsciiString.containsIgnoreCase(headers.get(HttpHeaderNames.CONTENT_TYPE, ""), "text/html");
+    }
+
     /** Whether the store did what was asked, or said why it must not. */
     boolean isVerdict() {
-        return status / 100 == 2 || status == 304 || status == 412 || saysNoSuchKey();
+        return (status / 100 == 2 && !isPage()) || status == 304 || status == 412 || saysNoSuchKey();
     }
 
     /** Whether another of the store's servers would probably have done better. One throttle is the whole bucket's. */
@@ -80,6 +98,12 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
     }
 
     Failure failure() {
+        if (isPage()) {
+            return new Failure(
+                    Kind.REJECTED,
+                    "the reply is a web page, and not S3's (check the store and its balancer, and --endpoint)",
+                    true);
+        }
         String code = code();
         String message = errorField("Message");
         String reason = (status + " " + code).strip()

@@ -108,7 +108,7 @@ public final class S3Bucket implements Bucket {
 
     private static <R> R readOrFail(Reply reply, Function<Reply, R> read, Function<Failure, R> failed) {
         try {
-            return read.apply(reply);
+            return reply.isPage() ? failed.apply(reply.failure()) : read.apply(reply);
         } catch (Reply.Malformed e) {
             return failed.apply(e.failure());
         }

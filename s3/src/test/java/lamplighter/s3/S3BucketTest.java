@@ -122,6 +122,28 @@ class S3BucketTest {
         assertFailure(client.get(), Kind.REJECTED, "check --endpoint");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "text/html, 65a1b2c3-1a, Server, true",
+        "application/json, 65a1b2c3-1a, Server, true",
+        "text/html, 5d41402abc4b2a76b9719d911017c592, x-amz-request-id, true",
+        "application/octet-stream, 5d41402abc4b2a76b9719d911017c592-2, Server, false",
+        "application/octet-stream, 0x8DC1, x-amz-request-id, false"
+    })
+    void aFrontsPageIsNeitherAnObjectNorAWriteThatLanded(String type, String tag, String header, boolean isPage) {
+        server.script = _ -> reply(
+                200,
+                "soon",
+                "Content-Type: " + type,
+                "ETag: " + tag,
+                header + ": 1",
+                "Last-Modified: Tue, 05 Jan 2027 12:00:00 GMT");
+
+        assertThat(List.of(client.get(), client.create(), client.delete()))
+                .allMatch(result ->
+                        isPage ? result instanceof Failure failure && failure.mayPass() : !(result instanceof Failure));
+    }
+
     @Test
     void aMissingBucketIsNoVerdictOnAnyObject() {
         server.script = _ -> error(404, "NoSuchBucket");
