@@ -82,13 +82,13 @@ final class SlotReads {
     }
 
     /**
-     * Compares each binding that this box last saw as its own, one at a time. It may be alone in knowing of the last writes,
+     * Compares each binding that this box last saw as its own or as released, one at a time. It may be alone in knowing of the last writes,
      * and the slot need never come back to it.
      */
     void checkFormer(String box, Context unhurried) {
         var former = new TreeMap<>(seen);
         former.values()
-                .removeIf(known -> known.owner() == null || !known.owner().box().equals(box));
+                .removeIf(known -> known.owner() != null && !known.owner().box().equals(box));
         checkFormer(former, unhurried);
     }
 

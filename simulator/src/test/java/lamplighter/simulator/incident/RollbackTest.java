@@ -161,6 +161,25 @@ class RollbackTest extends Incident {
     }
 
     @Test
+    void itDoesSoThoughItHadReleasedTheSlot() {
+        BoxMachine owner = owner();
+        allBut(owner).forEach(BoxMachine::powerOff);
+        runFor(30);
+        StoredObject earlier = fleet.store().table().peek(Binding.key(shop().slot()));
+        post();
+        owner.terminate(() -> {});
+        runFor(30);
+        fleet.store().table().putBack(Binding.key(shop().slot()), earlier);
+        allBut(owner).forEach(BoxMachine::start);
+        runFor(30);
+
+        owner.start();
+        runFor(20);
+
+        itIsHaltedUntilRecovered();
+    }
+
+    @Test
     void itDoesSoThoughAnotherBoxHasClaimedTheSlotAndWrittenPastIt() {
         BoxMachine owner = owner();
         StoredObject earlier = fleet.store().table().peek(Binding.key(shop().slot()));
