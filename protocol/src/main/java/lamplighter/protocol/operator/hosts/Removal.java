@@ -85,6 +85,7 @@ final class Removal {
                     && !going.contains(wildcard.hostname())
                     && !row.app().equals(wildcard.holder())) {
                 falling++;
+                fenced.add(wildcard.slot()); // It must rise above them before they fall.
                 fenced.addAll(LargeMove.slotsOf(draft.rowsOf(hostname).stream()));
             }
         }

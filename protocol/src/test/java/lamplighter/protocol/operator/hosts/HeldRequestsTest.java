@@ -102,12 +102,28 @@ class HeldRequestsTest {
         cluster.startBoxes("a");
         world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(1500)));
 
-        assertThatThrownBy(() -> cluster.remove(names)).hasMessageContaining("at most 500");
-        assertThat(cluster.remove(Arrays.copyOf(names, 500))).isEqualTo(500);
-        assertThat(cluster.remove(names)).isEqualTo(100);
+        assertThatThrownBy(() -> cluster.remove(names)).hasMessageContaining("at most 499");
+        assertThat(cluster.remove(Arrays.copyOf(names, 499))).isEqualTo(499);
+        assertThat(cluster.remove(names)).isEqualTo(101);
 
         assertThatThrownBy(() -> cluster.add(file)).hasMessageContaining("at most 499");
         assertThat(cluster.add(file.subList(0, 499)).added()).isEqualTo(499);
+    }
+
+    @Test
+    void andOneThatRaisesTheSlotsOfManyWildcards() {
+        cluster.add(IntStream.range(0, 600)
+                .mapToObj(n -> new Assignment("a.w" + n + ".test", "shop"))
+                .toList());
+        cluster.add(IntStream.range(0, 600)
+                .mapToObj(n -> new Assignment("*.w" + n + ".test", null))
+                .toList());
+        cluster.startBoxes("a");
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(1500)));
+        String[] names =
+                IntStream.range(0, 600).mapToObj(n -> "a.w" + n + ".test").toArray(String[]::new);
+
+        assertThatThrownBy(() -> cluster.remove(names)).hasMessageContaining("at most 499");
     }
 
     @Test
