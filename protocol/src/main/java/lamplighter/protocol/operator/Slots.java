@@ -12,6 +12,7 @@ import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.ownership.StoreProbe;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.InitialBindings;
 import lamplighter.protocol.time.StoreTime;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Slots {
     private final Session session;
     private final Progress progress;
+    private @Nullable CompletableFuture<Boolean> ifMatchCreates;
 
     public record Stored(Binding binding, ETag tag) {}
 
@@ -66,6 +68,14 @@ public final class Slots {
         return Binding.key(slot) + " is missing or corrupt";
     }
 
+    /** Whether late commits can leave bindings over. On a store that allows none, such a binding was restored. */
+    public CompletableFuture<Boolean> mayBeLateWrites() {
+        if (ifMatchCreates == null) {
+            ifMatchCreates = StoreProbe.ifMatchSurelyCreates(session.context());
+        }
+        return ifMatchCreates;
+    }
+
     /**
      * Keeps an object that exists, but clears one that is left over. Completes with whether the object is now that one,
      * under the usual tag for its body.
@@ -89,12 +99,17 @@ public final class Slots {
             return Futures.done();
         }
         Write write = binding.cleared(session.context().uniqueId(), found.now()).replacing(found.tag());
-        return session.roster()
-                .thenCompose(roster -> binding.isLeftOver(roster)
-                        ? Futures.write(session.context(), write)
-                                .thenCompose(outcome -> outcome instanceof ConditionalWrite.Lost lost
-                                        ? clearIfLeftOver(slot, lost.current())
-                                        : Futures.done())
-                        : Futures.done());
+        return (binding.states().isEmpty() ? completedFuture(true) : mayBeLateWrites())
+                .thenCompose(mayClear -> session.roster().thenCompose(roster -> {
+                    if (!binding.isLeftOver(roster)) {
+                        return Futures.done();
+                    } else if (!mayClear) {
+                        throw OperatorException.damage(Binding.key(slot) + " has state from before the last recovery");
+                    }
+                    return Futures.write(session.context(), write)
+                            .thenCompose(outcome -> outcome instanceof ConditionalWrite.Lost lost
+                                    ? clearIfLeftOver(slot, lost.current())
+                                    : Futures.done());
+                }));
     }
 }

@@ -1,5 +1,6 @@
 package lamplighter.protocol.ownership;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
@@ -17,10 +18,22 @@ public final class StoreProbe {
 
     private StoreProbe() {}
 
-    public static void ifMatchCreates(Context context, Consumer<Boolean> answer) {
+    /** It may say yes wrongly, in a bucket that was copied from such a store. */
+    static void ifMatchCreates(Context context, Consumer<Boolean> answer) {
+        probe(context, KEY, answer);
+    }
+
+    /** For a caller that destroys state on a yes. Each yes leaves a small object. */
+    public static CompletableFuture<Boolean> ifMatchSurelyCreates(Context context) {
+        var answer = new CompletableFuture<Boolean>();
+        probe(context, KEY + "-" + context.uniqueId(), answer::complete);
+        return answer;
+    }
+
+    private static void probe(Context context, String key, Consumer<Boolean> answer) {
         ConditionalWrite.start(
                 context,
-                new Write(KEY, NO_VERSION, Json.encode(context.uniqueId())),
+                new Write(key, NO_VERSION, Json.encode(context.uniqueId())),
                 outcome -> answer.accept(!(outcome instanceof ConditionalWrite.Lost lost && lost.current() == null)));
     }
 }

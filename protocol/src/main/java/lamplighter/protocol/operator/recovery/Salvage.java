@@ -31,9 +31,7 @@ import lamplighter.protocol.operator.hosts.Commit;
 import lamplighter.protocol.operator.hosts.PageSweeper;
 import lamplighter.protocol.operator.hosts.SparePages;
 import lamplighter.protocol.ownership.Binding;
-import lamplighter.protocol.ownership.StoreProbe;
 import lamplighter.protocol.time.StoreTime;
-import org.jspecify.annotations.Nullable;
 
 /** The part of a recovery that saves what it can of the slots and the catalog, once every box is fenced. */
 final class Salvage {
@@ -54,7 +52,7 @@ final class Salvage {
     private final SortedMap<Integer, Optional<ETag>> broken = new TreeMap<>();
 
     private final SurvivingState state = new SurvivingState();
-    private @Nullable CompletableFuture<Boolean> ifMatchCreates;
+    private final Slots objects;
     private long floor;
 
     /** An interrupted import, or a collection under format 1, leaves objects for unopened slots. Those stay shut. */
@@ -68,6 +66,7 @@ final class Salvage {
         this.session = session;
         this.context = session.context();
         this.progress = progress;
+        objects = new Slots(session, Progress.NONE);
         this.halt = halt;
         this.losses = losses;
         this.hasOldFormat = hasOldFormat;
@@ -117,16 +116,8 @@ final class Salvage {
         });
     }
 
-    /** Only a late write leaves one over. On a store that allows none, it was restored after an earlier recovery. */
     private CompletableFuture<Boolean> isLeftOver(Binding binding) {
-        if (!binding.isLeftOver(session.rosters().roster())) {
-            return completedFuture(false);
-        }
-        if (ifMatchCreates == null) {
-            ifMatchCreates = new CompletableFuture<>();
-            StoreProbe.ifMatchCreates(context, ifMatchCreates::complete);
-        }
-        return ifMatchCreates;
+        return binding.isLeftOver(session.rosters().roster()) ? objects.mayBeLateWrites() : completedFuture(false);
     }
 
     /** A commit that is still on its way names the version that the restore brought back, so that version must go. */

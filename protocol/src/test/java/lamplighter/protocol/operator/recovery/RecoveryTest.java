@@ -195,17 +195,42 @@ class RecoveryTest {
 
     @Test
     void stateThatIsRestoredAfterAFirstRecoveryIsKeptByTheSecond() {
+        restoreTheSlotsAfterARecovery();
+
+        theSecondRecoveryKeepsTheState();
+    }
+
+    private void restoreTheSlotsAfterARecovery() {
         var slots = new TreeMap<String, byte[]>();
         world.keys("apps/").forEach(key -> slots.put(key, world.body(key)));
         world.keys("").forEach(world::erase);
         world.await(Recovery.run(cluster.context, true, Progress.NONE));
         slots.forEach(world::store);
+    }
 
+    private void theSecondRecoveryKeepsTheState() {
         assertThat(cluster.recover().losses()).noneMatch(loss -> loss.contains("slots were missing"));
 
         world.await(new HostChanges(cluster.context)
                 .add(List.of(new Assignment(HOSTNAME, HOSTNAME)), false, Progress.NONE));
         assertThat(cluster.state(HOSTNAME)).isEqualTo("orders");
+    }
+
+    @Test
+    void soItIsInABucketThatWasCopiedFromAnUnsafeStore() {
+        restoreTheSlotsAfterARecovery();
+        world.store("rosters/if-match-creates", new byte[1]);
+
+        theSecondRecoveryKeepsTheState();
+    }
+
+    @Test
+    void andAnAdditionInBetweenAsksForThatRecovery() {
+        restoreTheSlotsAfterARecovery();
+
+        assertThatThrownBy(() -> cluster.add(HOSTNAME, HOSTNAME)).hasMessageContaining("lamplighter recover");
+
+        theSecondRecoveryKeepsTheState();
     }
 
     @Test
