@@ -39,7 +39,7 @@ public final class EdgeRegistration {
     private final EdgeProfile edge;
 
     /** The keys that had this edge's name before it was first listed. Any other under that name may be its successor's. */
-    private final Set<EdgeProfile> predecessors = new HashSet<>();
+    private final Set<String> predecessors = new HashSet<>();
 
     private boolean wasListed;
     private boolean full;
@@ -72,9 +72,12 @@ public final class EdgeRegistration {
         var edges = new ArrayList<>(stored.edges());
         if (!edges.contains(edge)) {
             if (!wasListed) {
-                edges.stream().filter(other -> other.name().equals(edge.name())).forEach(predecessors::add);
+                edges.stream()
+                        .filter(other -> other.name().equals(edge.name()))
+                        .forEach(other -> predecessors.add(other.key()));
             }
-            edges.removeAll(predecessors);
+            // An older release drops the fields that it does not know, so only the key tells whose an entry is.
+            edges.removeIf(other -> other.key().equals(edge.key()) || predecessors.contains(other.key()));
             full = edges.size() >= MOST_EDGES && !dropOneStale(edges, stored, now) && !dropOneNamesake(edges);
             if (full) {
                 return Optional.empty();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.Json;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.time.LocalTick;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,27 @@ class EdgeDirectoryTest {
 
         assertThat(check("key-a")).isTrue();
         assertThat(new String(world.body(EdgeDirectory.KEY), UTF_8)).doesNotContain("null");
+    }
+
+    @Test
+    void anEdgeReplacesItsEntryOnceAnOlderReleaseHasStrippedIt() {
+        var edge = new EdgeProfile("a", "p", "key-a");
+        var registration = new EdgeRegistration(world.context("a"), edge);
+        registration.renew(_ -> {});
+        world.runFor(Duration.ofSeconds(1));
+        world.store(
+                EdgeDirectory.KEY,
+                "{'write':'w','edges':[{'name':'a','pool':'p','key':'key-a'}]}"
+                        .replace('\'', '"')
+                        .getBytes(UTF_8));
+
+        registration.renew(_ -> {});
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(Json.decode(world.body(EdgeDirectory.KEY), EdgeDirectory.Listing.class)
+                        .orElseThrow()
+                        .edges())
+                .containsExactly(edge);
     }
 
     @Test
