@@ -24,6 +24,7 @@ import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.hosts.HostChanges.Collected;
 import lamplighter.protocol.ownership.Binding;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forgets tombstones, by making the slots promise what they did (rule 10).
@@ -75,7 +76,7 @@ final class TombstoneCollector {
 
     CompletableFuture<Collected> run(long least) {
         return session.catalog(PageRef.namePages()).thenCompose(catalog -> {
-            GenerationFloor planned = GenerationFloor.in(catalog.ofHostname(GenerationFloor.PLANNED));
+            GenerationFloor planned = planIn(catalog.ofHostname(GenerationFloor.PLANNED));
             if (planned != null) {
                 return reach(planned);
             }
@@ -88,6 +89,12 @@ final class TombstoneCollector {
                                     _ -> writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan))
                             .thenCompose(this::reach);
         });
+    }
+
+    /** A recovery lifts every slot beyond an earlier plan, which then proves nothing. */
+    private @Nullable GenerationFloor planIn(List<Row> rows) {
+        GenerationFloor plan = GenerationFloor.in(rows);
+        return plan != null && plan.generation() > session.rosters().roster().floor() ? plan : null;
     }
 
     private CompletableFuture<Void> survey() {
@@ -103,7 +110,7 @@ final class TombstoneCollector {
 
     /** It covers the open slots. Rows in any other get its generation as their own floor. */
     private GenerationFloor plan(CatalogDraft draft) {
-        GenerationFloor rivals = GenerationFloor.in(draft.rowsOf(GenerationFloor.PLANNED));
+        GenerationFloor rivals = planIn(draft.rowsOf(GenerationFloor.PLANNED));
         GenerationFloor reached = GenerationFloor.in(draft.rowsOf(GenerationFloor.REACHED));
         return rivals != null
                 ? rivals

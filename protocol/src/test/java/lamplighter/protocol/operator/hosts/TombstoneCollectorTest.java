@@ -110,6 +110,23 @@ class TombstoneCollectorTest {
     }
 
     @Test
+    void oneThatARecoveryInterruptedIsPlannedAnew() {
+        cluster.add(SHOP, null);
+        cluster.add("www." + SHOP, SHOP);
+        cluster.startBoxes("a");
+        cluster.remove(SHOP);
+        var interrupted = cluster.world.machine("interrupted");
+        long version = cluster.head().version();
+        var _ = new HostChanges(interrupted.context()).collect(1, Progress.NONE);
+        cluster.world.runUntil(() -> cluster.head().version() > version);
+        interrupted.kill();
+        cluster.recover();
+        cluster.settle();
+
+        assertThat(collect()).isEqualTo(new Collected(1, 0));
+    }
+
+    @Test
     void anEdgeCollectsByItselfOnceThereAreMany() {
         cluster.add(SHOP, null);
         cluster.startBoxes("a");
