@@ -15,3 +15,5 @@
 **Cost.** One put and one read, in that case only.
 
 **Without the fix,** as an independent review ran it. The second recovery reports 16 slots as missing or corrupt.
+
+Two more ways to the same loss are [F192](F192-restored-state-is-cleared.md).
