@@ -128,9 +128,16 @@ def start() -> None:
 
 
 def send(number: int, pids: set[int]) -> None:
-    """Asks parents first, which could otherwise exit unasked. Kills them last, since their death thaws children."""
-    for pid in sorted(pids, reverse=number != SIGTERM):
+    """Asks and freezes parents first, which could otherwise exit unasked, or on seeing their job stop.
+
+    Kills them last, since their death thaws children.
+    """
+    waited = number != SIGSTOP
+    for pid in sorted(pids, reverse=number in (SIGKILL, SIGCONT)):
         try:
+            if not waited and os.getpgid(pid) != os.getsid(pid):
+                time.sleep(5 * POLL_S)  # For its shell to stop.
+                waited = True
             os.kill(pid, number)
         except ProcessLookupError:
             continue

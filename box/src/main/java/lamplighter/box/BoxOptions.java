@@ -127,7 +127,7 @@ final class BoxOptions {
             if (healthInterval.isZero()) {
                 throw new IllegalArgumentException("--health-interval must be more than zero");
             }
-            Optional<RunnerSettings> runner = apps.runner(name, identity(), this::isOnLoopback);
+            Optional<RunnerSettings> runner = apps.runner(name, identity(), this::isOnLoopback, allowLateFreeze);
             wakes.check(runner.isPresent());
             runner.ifPresent(this::checkFence);
             makeDataFolder();

@@ -48,6 +48,11 @@ public interface Launcher {
         return Duration.ZERO;
     }
 
+    /** False while a stop could not be confirmed, so that the app would be dark until it could. */
+    default boolean canStop() {
+        return true;
+    }
+
     /** Whether every run is known to read a request's body that comes in chunks. */
     default boolean readsChunks() {
         return false;

@@ -390,7 +390,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public LocalTick idleSince(LocalTick now) {
-        return state == State.AWAKE && forwarded.isEmpty() ? lastUsed : now;
+        return state == State.AWAKE && forwarded.isEmpty() && host.launcher().canStop() ? lastUsed : now;
     }
 
     @Override

@@ -128,7 +128,17 @@ final class DriverRun {
     void stop() {
         if (wish == Wish.RUN) {
             wish = Wish.STOP;
+            // No stop can be called before the start has ended, and the app's neighbours may be waiting to move.
+            if (inFlight == Verb.START) {
+                box.scheduler().after(box.settings().stopTimeout(), this::killIfStarting);
+            }
             box.calls().proceed();
+        }
+    }
+
+    private void killIfStarting() {
+        if (inFlight == Verb.START) {
+            kill("killed, as it was still starting when it had to stop");
         }
     }
 

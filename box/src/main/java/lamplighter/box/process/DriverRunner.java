@@ -8,9 +8,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.box.process.Driver.Done;
 import lamplighter.box.process.Driver.Failed;
@@ -35,6 +38,10 @@ final class DriverRunner implements Runner {
     private final Scheduler scheduler;
     private final Listener listener;
     private final Map<Integer, DriverRun> states = new LinkedHashMap<>();
+
+    /** For a run at {@code $PORT}: whether the socket that its {@code start} vouched for still listens. */
+    private final Map<Integer, BooleanSupplier> hasFirstSocket = new HashMap<>();
+
     private final DeadMansSwitch lastResort;
 
     /** Until then, a daemon may finish a start that an earlier guard began. */
@@ -73,11 +80,28 @@ final class DriverRunner implements Runner {
             return;
         }
         lastResort.add(run.app());
-        track(run).start(address -> listener.started(run.id(), address));
+        DriverRun state = track(run);
+        state.start(address -> started(run, state, address));
         if (!patrolling) {
             patrolling = true;
             scheduler.after(PATROL_GAP, this::patrol);
         }
+    }
+
+    private void started(Run run, DriverRun state, String address) {
+        Optional<ListeningSocket> socket = ListeningSocket.at(address);
+        if (settings.keepsAppsInContainer()
+                && socket.filter(ListeningSocket::isHeldHere).isEmpty()) {
+            state.kill(
+                    "it listens outside the box's container, and would run on beside its next copy if that were killed."
+                            + " Run the box outside any container, or for a trial add --allow-late-freeze");
+            return;
+        }
+        if (address.equals("127.0.0.1:" + run.port())) {
+            socket.ifPresent(first -> hasFirstSocket.put(
+                    run.id(), () -> ListeningSocket.on(run.port()).equals(Optional.of(first))));
+        }
+        listener.started(run.id(), address);
     }
 
     /**
@@ -129,6 +153,7 @@ final class DriverRunner implements Runner {
     private DriverRun track(Run run) {
         DriverRun state = state(run.app(), run.environment(), ending -> {
             states.remove(run.id());
+            hasFirstSocket.remove(run.id());
             lastResort.remove(run.app());
             disarmIfIdle();
             listener.gone(run.id(), ending);
@@ -169,7 +194,11 @@ final class DriverRunner implements Runner {
             DriverRun state = states.get(run);
             if (state != null && state.isWanted() && !(outcome instanceof Done)) {
                 // A listing that failed says nothing of the app, which a "no" would get killed.
-                scheduler.after(RELIST_PAUSE, () -> confirm(run, stillRuns));
+                if (hasFirstSocket.getOrDefault(run, () -> false).getAsBoolean()) {
+                    stillRuns.accept(true);
+                } else {
+                    scheduler.after(RELIST_PAUSE, () -> confirm(run, stillRuns));
+                }
                 return;
             }
             boolean listed = state != null && outcome instanceof Done(List<String> apps) && apps.contains(state.app());
@@ -250,7 +279,7 @@ final class DriverRunner implements Runner {
     private void killUnknown(List<String> listed, Runnable done) {
         Map<String, DriverRun> leftovers = new HashMap<>();
         Set<String> known = apps();
-        for (String app : listed) {
+        for (String app : new LinkedHashSet<>(listed)) {
             if (!known.contains(app)) {
                 var environment = new HashMap<>(settings.environment());
                 environment.put("LAMPLIGHTER_APP", app);

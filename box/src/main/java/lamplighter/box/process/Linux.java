@@ -47,6 +47,7 @@ final class Linux {
     private static final MethodHandle GETENV = link("getenv", FunctionDescriptor.of(ADDRESS, ADDRESS));
     private static final MethodHandle SETENV = link("setenv", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, JAVA_INT));
     private static final MethodHandle GETSID = link("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle GETPGID = link("getpgid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle GETPRIORITY =
             link("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle SETPRIORITY =
@@ -149,6 +150,15 @@ final class Linux {
     static int session(int pid) {
         try {
             return (int) GETSID.invokeExact(pid);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Whether the process is in another group than its session's leader, as a shell's job is. */
+    static boolean isInAJob(int pid) {
+        try {
+            return (int) GETPGID.invokeExact(pid) != session(pid);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,6 +46,11 @@ final class MarkedProcesses implements Enclosure {
     private static final long VANISHED = 1;
     private static final int MAX_PASSES = 20;
 
+    /** How far into a freeze it may still wait for a shell to stop. The rest of the lease is for the freeze itself. */
+    private static final Duration TIME_FOR_SHELLS = Duration.ofMillis(100);
+
+    private static final Duration STOP_POLL = Duration.ofNanos(100_000);
+
     /** The 2^26 ids from here follow those of {@link AppUser}. */
     private static final int FIRST_GROUP = 0x7800_0000;
 
@@ -67,6 +74,7 @@ final class MarkedProcesses implements Enclosure {
 
     private final boolean locksMarks;
     private boolean locked;
+    private long mayWaitUntil;
 
     MarkedProcesses(String boxIdentity, boolean appsAreRoot, boolean locksMarks) {
         this.locksMarks = locksMarks;
@@ -160,6 +168,7 @@ final class MarkedProcesses implements Enclosure {
         Set<Integer> alive = new HashSet<>();
         Set<Integer> seen = new HashSet<>();
         boolean readable = true;
+        mayWaitUntil = System.nanoTime() + TIME_FOR_SHELLS.toNanos();
         for (int pass = 0; pass < MAX_PASSES; pass++) {
             List<Integer> listed;
             try {
@@ -168,16 +177,16 @@ final class MarkedProcesses implements Enclosure {
                 break;
             }
             boolean mayHaveForked = false;
-            Map<Integer, Integer> runsToEnd = new HashMap<>();
+            Map<Integer, Integer> deferred = new HashMap<>();
             IntFunction<Signal> signals = pass == 0 ? signalForRun : run -> withoutTerm(signalForRun.apply(run));
             for (int pid : listed) {
                 try {
-                    mayHaveForked |= seen.add(pid) && inspect(pid, signals, alive, runsToEnd);
+                    mayHaveForked |= seen.add(pid) && inspect(pid, signals, alive, deferred);
                 } catch (IOException e) {
                     readable = false;
                 }
             }
-            endInOrder(runsToEnd, signals, alive);
+            sendInOrder(deferred, signals, alive);
             if (!mayHaveForked) {
                 return new SweepResult(alive, readable);
             }
@@ -191,34 +200,49 @@ final class MarkedProcesses implements Enclosure {
 
     /** Returns false only for a process that is certainly not an app's. */
     private boolean inspect(
-            int pid, IntFunction<Signal> signalForRun, Set<Integer> alive, Map<Integer, Integer> runsToEnd)
+            int pid, IntFunction<Signal> signalForRun, Set<Integer> alive, Map<Integer, Integer> deferred)
             throws IOException {
         long mark = readMark(pid);
         if ((mark & ~RUN_BITS) != boxBits) {
             boolean isLeftOver = signalForRun.apply(UNKNOWN_RUN) == Signal.KILL && ProcessStat.isInGroup(pid, group);
             if (isLeftOver) {
-                runsToEnd.put(pid, UNKNOWN_RUN);
+                deferred.put(pid, UNKNOWN_RUN);
             }
             return isLeftOver || mark == VANISHED;
         }
         int run = (int) (mark & RUN_BITS);
         Signal signal = signalForRun.apply(run);
-        if (signal == Signal.KILL || signal == Signal.TERM) {
-            runsToEnd.put(pid, run);
-        } else if (send(pid, run, signal)) {
+        if (signal == Signal.KILL || signal == Signal.TERM || signal == Signal.CONT) {
+            deferred.put(pid, run);
+        } else if (signal == Signal.STOP ? stop(pid, run) : send(pid, run, signal)) {
             alive.add(run);
         }
         return true;
+    }
+
+    /** A shell that sees its job stop goes on with its script, which mostly ends. So it is stopped first, and continued last. */
+    private boolean stop(int pid, int run) {
+        int parent = Linux.isInAJob(pid)
+                ? ProcessStat.of(pid).map(ProcessStat::parent).orElse(0)
+                : 0;
+        if (parent != 0 && runOf(parent).equals(OptionalInt.of(run)) && !ProcessStat.isStopped(parent)) {
+            stop(parent, run);
+            while (!ProcessStat.isStopped(parent) && System.nanoTime() - mayWaitUntil < 0) {
+                LockSupport.parkNanos(STOP_POLL.toNanos());
+            }
+        }
+        return send(pid, run, Signal.STOP);
     }
 
     /**
      * When a parent dies, the kernel sends SIGCONT to its stopped children in other process groups. So they die first. But
      * a parent is asked first, or it could exit with the child that it waits for, and save nothing.
      */
-    private void endInOrder(Map<Integer, Integer> runsByProcess, IntFunction<Signal> signalForRun, Set<Integer> alive) {
+    private void sendInOrder(
+            Map<Integer, Integer> runsByProcess, IntFunction<Signal> signalForRun, Set<Integer> alive) {
         List<Integer> oldestFirst = ProcessStat.oldestFirst(runsByProcess.keySet());
-        for (Signal signal : List.of(Signal.KILL, Signal.TERM)) {
-            for (int pid : signal == Signal.KILL ? oldestFirst.reversed() : oldestFirst) {
+        for (Signal signal : List.of(Signal.KILL, Signal.CONT, Signal.TERM)) {
+            for (int pid : signal == Signal.TERM ? oldestFirst : oldestFirst.reversed()) {
                 int run = requireNonNull(runsByProcess.get(pid));
                 if (signalForRun.apply(run) == signal && send(pid, run, signal)) {
                     alive.add(run);

@@ -35,6 +35,7 @@ public final class PrepareRuns {
                 apps.identity() + "/prepare",
                 apps.user(),
                 null,
+                false,
                 apps.appNice(),
                 apps.environment(),
                 apps.startTimeoutMillis(),

@@ -4,6 +4,8 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity tells this box from every other on the machine, and survives restarts
  * @param cgroup the folder under which each run gets a cgroup; null if none was delegated to the box
+ * @param keepsAppsInContainer whether a driver's app must share the box's PID namespace, whose end also ends guard and switch
  * @param appNice from {@link Priority}
  * @param environment what every app and every call of the driver gets
  */
@@ -25,6 +28,7 @@ public record RunnerSettings(
         String identity,
         @Nullable AppUser user,
         @Nullable String cgroup,
+        boolean keepsAppsInContainer,
         int appNice,
         Map<String, String> environment,
         long startTimeoutMillis,
@@ -45,6 +49,11 @@ public record RunnerSettings(
     /** The start of a command line that executes the rest as that app's user. In the agent only. */
     public List<String> asAppUser(AppLife life) throws IOException {
         return user == null ? List.of() : user.commandLine(life, MarkedProcesses.groupOf(identity), program);
+    }
+
+    /** Whether this process is in any PID namespace but the machine's own, which has a fixed number. */
+    public static boolean isInContainer() throws IOException {
+        return !Files.readSymbolicLink(Path.of("/proc/self/ns/pid")).toString().equals("pid:[4026531836]");
     }
 
     /** Whether nothing but a {@link MarkLock} keeps a process of an app from getting away. */

@@ -61,6 +61,7 @@ final class AppFixture implements Launcher, AutoCloseable {
 
     volatile double idleCores;
     volatile boolean readsChunks;
+    volatile boolean canStop = true;
     volatile boolean listensAtOnce = true;
     volatile boolean stopsAtOnce = true;
     HostedApps apps;
@@ -227,6 +228,11 @@ final class AppFixture implements Launcher, AutoCloseable {
         }
         launched.add(run);
         return OptionalInt.of(run.id);
+    }
+
+    @Override
+    public boolean canStop() {
+        return canStop;
     }
 
     @Override

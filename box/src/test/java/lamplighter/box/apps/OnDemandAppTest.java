@@ -57,6 +57,18 @@ class OnDemandAppTest {
     }
 
     @Test
+    void aFullBoxPutsNoAppToSleepWhileThatCouldNotBeConfirmed() throws Exception {
+        fixture.maxAwake = 1;
+        fixture.open().get("shop").get();
+        fixture.canStop = false;
+
+        var other = fixture.get("blog");
+        assertStillWaiting(other, ofSeconds(2));
+
+        assertThat(fixture.nextRun().isAlive()).isTrue();
+    }
+
+    @Test
     void aLapseGivesWaitingRequestsBackAndDoesNotUseUpTheStartTimeout() throws Exception {
         fixture.listensAtOnce = false;
         fixture.startTimeout = ofSeconds(2);

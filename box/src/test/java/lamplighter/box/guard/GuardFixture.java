@@ -49,6 +49,7 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
                 folder + box,
                 null,
                 null,
+                false,
                 Priority.belowAgent(),
                 environment(""),
                 20_000,

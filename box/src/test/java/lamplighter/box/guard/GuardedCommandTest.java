@@ -220,6 +220,22 @@ class GuardedCommandTest {
     }
 
     @Test
+    void shellWithJobControlIsStoppedBeforeItsJobAndContinuedAfterIt() throws Exception {
+        String script = "exec bash -c 'set -m; sleep 60 & echo $! $$ | tr \" \" \"\\n\" >shop; fg %1'";
+        try (var fixture = new GuardFixture(folder, "a", Kind.COMMAND, script)) {
+            fixture.lease(ofHours(1));
+            fixture.start(1, "shop");
+            eventually("it has begun", () -> pids("shop").size() == 2);
+
+            fixture.tell(guard -> guard.setLapsed(true));
+            eventually("it is frozen", () -> states(pids("shop")).equals("TT"));
+            fixture.tell(guard -> guard.setLapsed(false));
+
+            eventually("it runs on", () -> states(pids("shop")).equals("SS"));
+        }
+    }
+
+    @Test
     void appsRankBelowTheAgentAlsoInSessionsThatTheyBegin() throws Exception {
         try (var fixture = fixture("a")) {
             for (String pid : wake(fixture, 1, "shop")) {

@@ -142,6 +142,18 @@ class GuardedDriverTest {
     }
 
     @Test
+    void norDoesAStopForLongerThanItsTimeout() throws Exception {
+        Files.createFile(folder.resolve("hang-start"));
+        fixture.start(1, "shop");
+        eventually("the start has begun", () -> calls().contains("start shop"));
+
+        fixture.tell(guard -> guard.stop(1));
+
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
+        assertThat(fixture.gone.get(1)).contains("still starting when it had to stop");
+    }
+
+    @Test
     void leftoversAreKilledBeforeTheFirstStart() throws Exception {
         Files.createFile(folder.resolve("running/shop"));
 

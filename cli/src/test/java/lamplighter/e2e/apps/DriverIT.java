@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -309,6 +311,41 @@ class DriverIT {
 
         Files.delete(broken);
         await().atMost(PATIENCE).until(() -> box.admin("/readyz").statusCode() == 200);
+    }
+
+    @Test
+    void anAppAtItsPortWakesThoughListingsFail() throws IOException {
+        startBox("[ -e broken ] && [ $1 = list ] && exit 1");
+        edge.served("shop.test");
+        Path broken = Files.createFile(dir.resolve("broken"));
+
+        edge.served("blog.test");
+
+        Files.delete(broken);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBoxInAContainerRunsOnlyAppsThatWouldEndWithIt(boolean inside) throws Exception {
+        var container = List.of(
+                "env", "-u", "LAMPLIGHTER_ALLOW_LATE_FREEZE", "unshare", "--pid", "--kill-child", "--mount-proc");
+        assumeTrue(
+                new ProcessBuilder("unshare", "-pf", "--mount-proc", "true")
+                                .start()
+                                .waitFor()
+                        == 0,
+                "no namespace can be made");
+        try (var outside = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Daemon box = startBox(
+                    container, inside ? "" : "[ $1 = start ] && echo 127.0.0.1:" + outside.getLocalPort() + " && exit");
+
+            edge.awaitReply(
+                    "shop.test",
+                    reply -> inside ? reply.statusCode() == 200 : reply.body().contains("app-failed"));
+
+            assertThat(box.log().contains("listens outside the box's container"))
+                    .isNotEqualTo(inside);
+        }
     }
 
     @Test

@@ -35,8 +35,7 @@ final class LeaseKeeper {
     private final Apps apps;
     private final Runnable onConfirmed;
     private @Nullable LocalTick lapsedAt;
-    private Duration room = Duration.ZERO;
-    private long firstBeatWithRoom;
+    private @Nullable Duration statedRoom;
 
     /** @param onConfirmed runs whenever the lease begins to run on beats */
     LeaseKeeper(
@@ -72,26 +71,15 @@ final class LeaseKeeper {
             vouching.leaseRuns();
         }
         lease.update(vouching.allowsUntil(beatWriter.allowsUntil()), vouching.ridesUntil());
+        if (!beatWriter.freezeRoom().equals(statedRoom)) {
+            statedRoom = beatWriter.freezeRoom();
+            apps.roomStated(statedRoom);
+        }
     }
 
     /** Only for a member. */
     FreezeRoom freezeRoom() {
         return new FreezeRoom(follower.roster().timings(), apps.freezeTime(), apps.freezeLead());
-    }
-
-    void composing(long beat) {
-        Duration wanted = apps.freezeTime();
-        if (!wanted.equals(room)) {
-            room = wanted;
-            firstBeatWithRoom = beat;
-        }
-    }
-
-    void landed(long beat) {
-        vouching.beatLanded(beat);
-        if (beat >= firstBeatWithRoom) {
-            apps.roomStated(room);
-        }
     }
 
     boolean hasLapsedFor(Duration span) {

@@ -54,7 +54,7 @@ public final class BeatWriter {
         void wentBack(String evidence);
     }
 
-    private record Terms(LocalTick sent, Duration lease) {
+    private record Terms(LocalTick sent, Duration lease, Duration freezeRoom) {
         LocalTick until() {
             return sent.plus(Timings.surely(lease));
         }
@@ -62,7 +62,7 @@ public final class BeatWriter {
 
     static final double PERIOD_JITTER = 0.02;
 
-    private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO);
+    private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO, Duration.ZERO);
     private static final Duration LEAST_GAP = Duration.ofMillis(100);
     private static final int UNSETTLED_KEPT = 64;
 
@@ -142,6 +142,11 @@ public final class BeatWriter {
                 : acknowledged.until().orEarlier(strictestUnsettled);
     }
 
+    /** The {@link FreezeRoom#wanted} that the lease of the last acknowledged beat was made for. */
+    public Duration freezeRoom() {
+        return acknowledged.freezeRoom();
+    }
+
     /** Why the beats allow no more, for the log. */
     public String trouble() {
         Failure failure = context.bucketHealth().lastFailure();
@@ -171,6 +176,7 @@ public final class BeatWriter {
     private void send(Consumer<PutResult> attempt) {
 
         long sent = ++sequence;
+        FreezeRoom room = body.freezeRoom();
         Beat beat = body.compose(sent);
         if (beat.admitted() == 0 && context.elapsed(born.orLater(acknowledged.sent()), Timings.LONGEST_LEASE)) {
             // It may have been sealed and collected unawares. On a store whose If-Match creates a missing key,
@@ -178,7 +184,7 @@ public final class BeatWriter {
             body.stopped("it was silent for a whole lease while joining");
             return;
         }
-        var terms = new Terms(context.now(), beat.lease());
+        var terms = new Terms(context.now(), beat.lease(), room == null ? Duration.ZERO : room.wanted());
         unsettled.put(sent, terms);
         if (unsettled.size() > UNSETTLED_KEPT) {
             unsettled.pollFirstEntry();
