@@ -69,11 +69,6 @@ public final class GuardedLauncher implements Launcher {
             }
 
             @Override
-            public void lostWorker(int run) {
-                listener.lostWorker(run);
-            }
-
-            @Override
             public void gone(int run, Ending ending) {
                 portsByRun.remove(run);
                 socketsByRun.remove(run);

@@ -286,11 +286,6 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     }
 
     @Override
-    public void lostWorker(int ofRun) {
-        requireNonNull(fate).answer(false);
-    }
-
-    @Override
     public void gone(int goneRun, Ending ending) {
         cancelListenWait();
         requireNonNull(fate).ended(ending.kind() == Ending.Kind.CLEAN && !ending.leftProcesses());

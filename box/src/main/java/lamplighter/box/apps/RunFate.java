@@ -49,7 +49,7 @@ final class RunFate {
         }
     }
 
-    void answer(boolean meant) {
+    private void answer(boolean meant) {
         List<Consumer<Boolean>> answered = asked;
         asked = List.of();
         answered.forEach(verdict -> verdict.accept(meant));

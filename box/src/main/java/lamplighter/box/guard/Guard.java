@@ -143,11 +143,6 @@ final class Guard implements Runner.Listener {
     }
 
     @Override
-    public void lostWorker(int run) {
-        agent.send(new ToAgent.LostWorker(run));
-    }
-
-    @Override
     public void gone(int run, Ending ending) {
         agent.send(new ToAgent.Gone(run, ending));
     }

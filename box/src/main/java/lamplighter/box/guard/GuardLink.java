@@ -273,7 +273,6 @@ public final class GuardLink {
             case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
             case ToAgent.Confirmed(int run, boolean stillRuns) -> scheduler.execute(() -> confirmed(run, stillRuns));
             case ToAgent.Unharmed(int run) -> scheduler.execute(() -> unharmed(run));
-            case ToAgent.LostWorker(int run) -> scheduler.execute(() -> lostWorker(run));
             case ToAgent.Gone(int run, Ending ending) -> scheduler.execute(() -> reports.gone(run, ending));
         }
     }
@@ -282,14 +281,6 @@ public final class GuardLink {
         Entry entry = runs.get(run);
         if (entry != null) {
             entry.ifUnharmed().remove().run();
-        }
-    }
-
-    private void lostWorker(int run) {
-        Entry entry = runs.get(run);
-        if (entry != null) {
-            entry.ifUnharmed().remove();
-            entry.listener().lostWorker(run);
         }
     }
 

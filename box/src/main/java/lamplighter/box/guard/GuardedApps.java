@@ -156,11 +156,6 @@ final class GuardedApps implements Runner.Listener {
         }
     }
 
-    @Override
-    public void lostWorker(int run) {
-        agent.lostWorker(run);
-    }
-
     private boolean cancelStart(int run) {
         boolean cancelled = waiting.removeIf(candidate -> candidate.id() == run);
         if (cancelled) {

@@ -33,9 +33,6 @@ sealed interface ToAgent {
     /** Answers {@link ToGuard.AskUnharmed}. */
     record Unharmed(int run) implements ToAgent {}
 
-    /** The other answer to {@link ToGuard.AskUnharmed}. */
-    record LostWorker(int run) implements ToAgent {}
-
     /** No process of the run is left. */
     record Gone(int run, Ending ending) implements ToAgent {}
 }

@@ -229,14 +229,7 @@ final class CommandRunner implements Runner {
                 .filter(first -> first.getValue() == run)
                 .flatMap(first -> ProcessStat.of(first.getKey()).stream())
                 .anyMatch(stat -> !stat.exiting());
-        boolean workerWasKilled = runsByFirstProcess.entrySet().stream()
-                .filter(first -> first.getValue() == run)
-                .flatMap(first -> ProcessHandle.of(first.getKey()).stream())
-                .flatMap(first -> ProcessStat.descendants(first).stream())
-                .anyMatch(worker -> ProcessStat.wasKilled(worker.pid()));
-        if (workerWasKilled) {
-            listener.lostWorker(run);
-        } else if (firstProcessLives) {
+        if (firstProcessLives) {
             unlessKilled.run();
         } else {
             scheduler.after(EXIT_TIME, unlessKilled);

@@ -60,16 +60,6 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
         }
     }
 
-    /** Whether a signal has ended it or is ending it. That shows before its sockets close, and until it is cleared away. */
-    static boolean wasKilled(long pid) {
-        try {
-            String text = Files.readString(Path.of("/proc", Long.toString(pid), "stat"), ISO_8859_1);
-            return (Long.parseLong(text.substring(text.lastIndexOf(')') + 2).split(" ", -1)[6]) & 0x400) != 0;
-        } catch (IOException gone) {
-            return false;
-        }
-    }
-
     /** False if it is gone. */
     static boolean isStopped(int pid) {
         try {

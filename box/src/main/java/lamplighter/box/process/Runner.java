@@ -73,9 +73,6 @@ public interface Runner {
 
         void gone(int run, Ending ending);
 
-        /** Answers {@link #ifUnharmed} for a run that lives on, but may have lost the process that was replying. */
-        default void lostWorker(int run) {}
-
         /** Something runs as an app of this box that is none of its runs. */
         default void foundLeftover() {}
     }
