@@ -7,6 +7,7 @@
 **Fix.** **Partly fixed.** Connections are reused only for an app that cannot accept in time: one that goes on answering for 250 ms while a probe on a new connection waits (`AcceptLag`). The script gets 200 for all of 14,287.
 
 **What is open.** An app that does lag still loses such requests: 18 of 1,405 in `open-bugs/F131-lagging-node-app-closes-kept-connections.cjs`, which is expected to fail. So does one at a driver's own address.
+So does a server that shuts down with new connections unread: uvicorn with `--limit-max-requests 200` lost 3 of 3,898 requests in 20 runs, and 82 and 425 of about 3,900 when slow requests made hundreds queue for each next run.
 Sending the request again needs proof that it was not read, and none was found:
 
 | option | why not |

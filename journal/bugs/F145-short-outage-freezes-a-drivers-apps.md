@@ -23,6 +23,7 @@ Holding such a box to four rounds would keep the 14 s. But it would then refuse,
 Four rounds have only 0.3 s of slack: on 24 seeds of 40 outages each, one seed had a beat that came 33 ms late. Six other sizes passed all 24.
 An independent review ran 40 seeds. Three failed (6, 24 and 29), by 34, 484 and 36 ms, so about one outage in 500 freezes such a box. The test is right: in each, a put just before or after the outage was slow,
 with the lease at its limit and the period at its floor. Three rounds passed all 40, with 221 ms or more to spare.
+Since the lease [has room for one app more](F172-wake-in-an-outage-freezes-a-drivers-apps.md), a fourth round that is full counts as a fifth.
 In a fleet of 600, the budget holds the period to 1.3 s, which leaves a box with four rounds 13.2 s.
 
 **Tests.** The simulator's `SlowFreezeTest`, in which `norWithFiveRoundsOfApps` is expected to fail.

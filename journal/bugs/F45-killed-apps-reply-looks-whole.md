@@ -16,7 +16,18 @@ gets its last chunk only once the guard has said that it is not killing the run,
 **Cost.** One round trip to the guard before such a reply ends, shared by a run's requests; not measured. An app that exits right after a whole reply and leaves a helper running may have that reply marked as cut.
 The crash of a worker, or of a driver's app, still looks like the end: nothing tells the box of it in time.
 
-**Why the rest stays.** A worker that finishes and one that is killed send the same bytes and the same FIN, and so does a thread that throws half way. Only a worker's parent learns its exit status, and a forking server's
-workers exit after every reply. Watching every process of a run would cut whole replies for a sibling's crash, and still miss the thread. Refusing replies of no length would refuse Python's own server. An app closes the gap by stating a length or sending chunks.
+**An attempt that failed** is the commit "Try cutting a reply when a worker of its run has been killed", which the next one removes. At the close, the guard looked for a process of the run that a signal had ended. With 100 requests each:
+
+| the app, on Python's own server | should be | cut off |
+|---|---|---|
+| A killed worker, whose parent reaps it late | cut | 100 |
+| The same, reaped at once | cut | 1 |
+| A thread that throws half way | cut | 0 |
+| A whole reply, for which the app killed a helper | whole | 98 |
+
+The kernel's process events would mend the second row, for root. They leave the last, in which a working app fails every request, since no event says who held the socket.
+
+**Why no fix is whole.** Take a server that writes X, catches an exception from its handler, and closes; and one whose handler writes X and returns. They make the same system calls, and no process ends. So whatever the box watches, it must treat them alike,
+and one of them wrongly. Cutting both means refusing every reply of no length, which is what Python's own server sends. An app closes the gap by stating a length or sending chunks.
 
 **What is open** is shown by `open-bugs/F45-crashed-workers-reply-looks-whole.cjs`, which is expected to fail.
