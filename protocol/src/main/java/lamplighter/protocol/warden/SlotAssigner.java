@@ -26,8 +26,6 @@ final class SlotAssigner {
 
     private static final Duration LONGEST_SETTLING = Duration.ofSeconds(15);
 
-    private static final double MASS_DEATH_SHARE = 0.25;
-
     private final Context context;
     private final BeatTable table;
     private final Rebalancer rebalancer;
@@ -80,13 +78,8 @@ final class SlotAssigner {
         Predicate<Member> slow = member -> member.state() == BoxState.PROBATION && !health.isLagging();
         // Only so many unwell boxes are emptied, and that cap must not keep an orphan with one that cannot claim it.
         Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL);
-        // The reads of so many slots take a slow bucket longer than the rest of the lease, and so many are no bad luck.
-        boolean massDeath = health.isSlow()
-                && next.members().stream().filter(table::isOverdue).count()
-                        > MASS_DEATH_SHARE * next.members().size();
-        Predicate<Member> silent = massDeath ? table::isOverdue : table::isSuspect;
         int[] changes = Standbys.changes(
-                next, Fitness.of(next, table::isOverdue), doubted.or(silent), doubted.or(table::isOverdue));
+                next, Fitness.of(next, table::isOverdue), doubted.or(table::isSuspect), doubted.or(table::isOverdue));
         standbysChangedAt = changes.length == 0 ? standbysChangedAt : context.now();
         return changes;
     }
