@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.time.LocalTick;
@@ -113,7 +114,13 @@ final class CommitQueue {
         return states;
     }
 
-    void saved() {
+    /** @param settled is given each app that has no later commit waiting, and its state */
+    void saved(BiConsumer<String, byte[]> settled) {
+        sent.forEach((app, entry) -> {
+            if (!waiting.containsKey(app)) {
+                settled.accept(app, entry.state);
+            }
+        });
         answerSent(Tenure.Commit.SAVED);
     }
 

@@ -391,7 +391,7 @@ public final class Holding implements Tenure {
         binding = next;
         tag = newTag;
         calling = false;
-        commits.saved();
+        commits.saved(space::settled);
         proceed();
     }
 

@@ -7,8 +7,8 @@ import java.util.Map;
  * Keeps one holding's commits from making its binding larger than a store takes. Such a write could never land, and the
  * release would wait behind it for ever.
  *
- * <p>Each app counts with the largest state that it has had in this holding, so any mix of waiting and saved commits
- * fits. A commit that needs no more room than that is always taken.
+ * <p>Each app counts with the largest state that it has had since all its commits were last saved, so any mix of waiting
+ * and saved commits fits. A commit that needs no more room than that is always taken.
  */
 final class SlotSpace {
     /** The stand-in store takes 16 MiB. The rest is for the owner, and for operators' orders. */
@@ -32,6 +32,13 @@ final class SlotSpace {
         }
         total += growTo(app, state);
         return true;
+    }
+
+    /** The state is stored, and no other commit of the app can land. */
+    void settled(String app, byte[] state) {
+        total -= reserved.getOrDefault(app, 0);
+        reserved.remove(app);
+        total += growTo(app, state);
     }
 
     private int growTo(String app, byte[] state) {
