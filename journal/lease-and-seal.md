@@ -95,10 +95,10 @@ hint: every decision is taken on a body that was read.
 
 ## Collecting old beats
 
-Autoscaling invents names for ever, and a delete cannot be conditional. Three things make deleting safe:
+Autoscaling invents names for ever, and not every store honours a condition on a delete. Three things make deleting safe:
 
 - A beat is marked before it is deleted, and a newcomer under that name waits for the delete.
-- A very late delete can still remove a live beat. A member is then dropped only on proof that it stopped (`follows`), or
+- The delete names the marked version. Where that is ignored, a very late one can still remove a live beat. A member is then dropped only on proof that it stopped (`follows`), or
   after the longest lease.
 - Old MinIO lets `If-Match` create a missing key, so a box that slept through its own collection could beat again. A box
   therefore resumes after a lapse only once a later read of the roster still shows it. That costs one get per box per outage.

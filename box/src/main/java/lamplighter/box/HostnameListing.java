@@ -120,7 +120,7 @@ final class HostnameListing {
         }
 
         @Override
-        public void delete(String key, Consumer<DeleteResult> reply) {
+        public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
             throw new UnsupportedOperationException();
         }
     }

@@ -55,8 +55,8 @@ final class MeteredBucket implements Bucket {
     }
 
     @Override
-    public void delete(String key, Consumer<DeleteResult> reply) {
-        bucket.delete(key, metered("delete", reply));
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        bucket.delete(key, version, metered("delete", reply));
     }
 
     private <R> Consumer<R> metered(String kind, Consumer<R> reply) {

@@ -45,8 +45,8 @@ public abstract class InterceptedContext implements Bucket, Scheduler {
     }
 
     @Override
-    public final void delete(String key, Consumer<DeleteResult> reply) {
-        bucket.delete(key, wrapReply(reply));
+    public final void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        bucket.delete(key, version, wrapReply(reply));
     }
 
     @Override

@@ -70,8 +70,8 @@ public final class CutPath implements Bucket {
     }
 
     @Override
-    public void delete(String key, Consumer<DeleteResult> reply) {
-        pass(answer -> machine.delete(key, answer), reply, reply::accept);
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        pass(answer -> machine.delete(key, version, answer), reply, reply::accept);
     }
 
     private <R> void pass(Consumer<Consumer<R>> send, Consumer<R> reply, Consumer<Failure> fail) {

@@ -56,8 +56,8 @@ public class HeldCalls implements Bucket {
     }
 
     @Override
-    public void delete(String key, Consumer<DeleteResult> reply) {
-        outer.bucket().delete(key, reply);
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        outer.bucket().delete(key, version, reply);
     }
 
     private void pass(String call, Runnable send) {

@@ -150,7 +150,7 @@ public final class TestWorld {
         }
 
         @Override
-        public void delete(String key, Consumer<DeleteResult> reply) {
+        public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
             call("delete", key, reply, reply::accept, () -> {
                 objects.remove(key);
                 return new DeleteResult.Deleted();

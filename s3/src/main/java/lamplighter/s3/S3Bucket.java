@@ -29,6 +29,9 @@ public final class S3Bucket implements Bucket {
     private final Executor replies;
     private final BucketAdmin admin;
 
+    /** The store has answered that it does not implement a delete's condition. */
+    private boolean deletesBlindly;
+
     /**
      * @param loop an NIO loop, on which every call is made
      * @param replies runs each reply as a task of its own
@@ -87,12 +90,15 @@ public final class S3Bucket implements Bucket {
     }
 
     @Override
-    public void delete(String key, Consumer<DeleteResult> reply) {
-        call(
-                new Request(DELETE, prefix + key, Map.of(), Map.of()),
-                reply,
-                failure -> failure,
-                got -> got.status() / 100 == 2 || got.saysNoSuchKey() ? new DeleteResult.Deleted() : got.failure());
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        Map<String, String> headers = version == null || deletesBlindly ? Map.of() : Map.of("If-Match", quote(version));
+        call(new Request(DELETE, prefix + key, Map.of(), headers), reply, failure -> failure, got -> {
+            deletesBlindly |= got.status() == 501;
+            boolean replaced = version != null && got.status() == 412;
+            return got.status() / 100 == 2 || got.saysNoSuchKey() || replaced
+                    ? new DeleteResult.Deleted()
+                    : got.failure();
+        });
     }
 
     public BucketAdmin admin() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ServerSocketFactory;
 import lamplighter.protocol.bucket.DeleteResult;
@@ -176,6 +177,21 @@ class S3BucketTest {
         server.script = _ -> HANG_UP;
         assertFailure(client.create(), Kind.UNAVAILABLE, "closed");
         assertThat(server.requests).hasSize(1);
+    }
+
+    @Test
+    void aDeleteNamesItsVersionUnlessTheStoreDoesNotImplementThat() {
+        Supplier<DeleteResult> delete = () -> client.call((s3, reply) -> s3.delete("k", new ETag("t"), reply));
+        server.script = _ -> error(412, "PreconditionFailed");
+        assertThat(delete.get()).isEqualTo(new DeleteResult.Deleted());
+        server.script = _ -> error(501, "NotImplemented");
+        assertFailure(delete.get(), Kind.REJECTED, "501");
+        server.script = _ -> reply(204, "");
+        assertThat(delete.get()).isEqualTo(new DeleteResult.Deleted());
+
+        assertThat(server.requests)
+                .extracting(request -> request.headers().get("if-match"))
+                .containsExactly("\"t\"", "\"t\"", null);
     }
 
     @Test

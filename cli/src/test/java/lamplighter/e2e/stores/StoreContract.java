@@ -105,6 +105,16 @@ abstract class StoreContract {
     }
 
     @Test
+    void aDeleteThatNamesTheCurrentVersionIsApplied() {
+        ETag tag = applied(put(node, "named", null, "one"));
+
+        assertThat(node.<DeleteResult>start(reply -> node.context().bucket().delete("named", tag, reply))
+                        .join())
+                .isEqualTo(new DeleteResult.Deleted());
+        assertThat(get(node, "named", null)).isInstanceOf(GetResult.Missing.class);
+    }
+
+    @Test
     void racersNeverBothWin() {
         ETag tag = applied(put(node, "race", null, "start"));
         var racers = IntStream.range(0, 4)

@@ -98,7 +98,7 @@ final class FlawedBucket implements Bucket {
     }
 
     @Override
-    public void delete(String key, Consumer<DeleteResult> reply) {
+    public void delete(String key, ETag version, Consumer<DeleteResult> reply) {
         if (flaw == Flaw.FORBIDS_DELETES) {
             reply.accept(new Failure(Failure.Kind.REJECTED, "403 AccessDenied"));
         } else {

@@ -18,6 +18,15 @@ public interface Bucket {
     /** Reads one page, which may be short, or even empty, without being the last. */
     void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply);
 
-    /** Deletes unconditionally. Like any write, it may land long after a failure. */
-    void delete(String key, Consumer<DeleteResult> reply);
+    /**
+     * Like any write, it may land long after a failure.
+     *
+     * @param version if given, another version is left alone, and that counts as deleted. Some stores ignore it.
+     */
+    void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply);
+
+    /** Deletes whatever the key holds. */
+    default void delete(String key, Consumer<DeleteResult> reply) {
+        delete(key, null, reply);
+    }
 }

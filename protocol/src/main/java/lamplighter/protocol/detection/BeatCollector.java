@@ -1,8 +1,11 @@
 package lamplighter.protocol.detection;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
@@ -11,9 +14,9 @@ import lamplighter.protocol.time.Spans;
 /**
  * Deletes the beats of boxes that are long gone, so that the listing stays the size of the live fleet.
  *
- * <p>A delete cannot be conditional. So the beat is first marked, by a conditional write, and a newcomer under that name
- * waits for the delete. One that lands very late can still remove a live beat. That costs the box a restart, never a right
- * answer: see {@link Sealer}, {@link MembershipDiff} and {@link Lease}.
+ * <p>The beat is first marked, by a conditional write, and a newcomer under that name waits for the delete, which names the
+ * marked version. On a store that ignores that, a very late delete can still remove a live beat. That costs
+ * the box a restart, never a right answer: see {@link Sealer}, {@link MembershipDiff} and {@link Lease}.
  */
 public final class BeatCollector {
     private static final Duration KEEP_SEALED = Duration.ofMinutes(2);
@@ -33,7 +36,8 @@ public final class BeatCollector {
                     } else if (beat != null && beat.isSealed()) {
                         scanner.rewrite(observed, beat.collected(context.uniqueId()), () -> {
                             context.report(Event.BEAT_COLLECTED, "deleting the sealed beat of " + observed.box);
-                            context.bucket().delete(Beat.key(observed.box), _ -> {});
+                            ETag marked = requireNonNull(observed.read).tag();
+                            context.bucket().delete(Beat.key(observed.box), marked, _ -> {});
                         });
                     }
                 });

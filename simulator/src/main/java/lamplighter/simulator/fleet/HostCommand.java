@@ -72,8 +72,8 @@ public final class HostCommand {
             }
 
             @Override
-            public void delete(String key, Consumer<DeleteResult> reply) {
-                bucket.delete(key, reply);
+            public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+                bucket.delete(key, version, reply);
             }
         };
     }

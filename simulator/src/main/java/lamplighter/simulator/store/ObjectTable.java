@@ -185,9 +185,9 @@ public final class ObjectTable {
         return new PutResult.Applied(after.tag(), date());
     }
 
-    DeleteResult delete(Uplink writer, String key) {
+    DeleteResult delete(Uplink writer, String key, @Nullable ETag version) {
         StoredObject before = objects.get(key);
-        if (before != null) {
+        if (before != null && (version == null || version.equals(before.tag()) || shows(StoreQuirk.DELETES_BLINDLY))) {
             world.trace("bucket", () -> "applies " + writer + "'s delete of " + key);
             set(key, null);
             if (world.now() < listsDeletedUntil) {

@@ -12,5 +12,7 @@ public enum StoreQuirk {
     /** MinIO's: a put with If-Match creates a key that is missing. */
     IF_MATCH_CREATES,
     /** As under SSE-KMS, a tag is not the MD5 of the body. */
-    OPAQUE_TAGS
+    OPAQUE_TAGS,
+    /** A delete's If-Match is ignored. */
+    DELETES_BLINDLY
 }

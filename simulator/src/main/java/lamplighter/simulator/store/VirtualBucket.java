@@ -71,8 +71,13 @@ final class VirtualBucket implements Bucket {
     }
 
     @Override
-    public void delete(String key, Consumer<DeleteResult> reply) {
-        new Exchange<>(Call.DELETE, "delete " + key, () -> store.table().delete(uplink, key), reply, reply::accept)
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        new Exchange<>(
+                        Call.DELETE,
+                        "delete " + key,
+                        () -> store.table().delete(uplink, key, version),
+                        reply,
+                        reply::accept)
                 .send();
     }
 

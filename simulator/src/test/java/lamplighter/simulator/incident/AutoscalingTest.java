@@ -81,6 +81,25 @@ class AutoscalingTest extends Incident {
     }
 
     @Test
+    void aLateDeleteSparesTheBeatOfTheNextBoxOfThatName() {
+        settle(4, 1, 1, Settings.DEFAULT);
+        BoxMachine box = owner();
+        fleet.boxes().forEach(each -> each.uplink().delayRequests("delete beats/", seconds(60), seconds(140)));
+        box.powerOff();
+        runFor(60);
+        runUntil(() -> count(Event.BEAT_COLLECTED) > 0);
+
+        box.start();
+        runFor(50);
+        IncarnationHistory life = lifeOf(box);
+        assertThat(isMember(life)).isTrue();
+        runFor(60);
+
+        assertThat(isMember(life)).isTrue();
+    }
+
+    /** On a store that ignores the delete's condition. */
+    @Test
     void aDeleteThatLandsOnALiveBeatCostsARestartAndNothingElse() {
         open(4, 1);
         BoxMachine box = owner();
