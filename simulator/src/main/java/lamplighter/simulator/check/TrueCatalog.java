@@ -88,7 +88,7 @@ public final class TrueCatalog {
         CatalogHead head =
                 Json.decode(bodyOf(CatalogHead.KEY), CatalogHead.class).orElseThrow();
         List<Row> changed = rowsSince(version, head);
-        changed.forEach(this::takeIn);
+        changed.forEach(row -> takeIn(row, head.recovered()));
         version = head.version();
         return changed;
     }
@@ -109,8 +109,9 @@ public final class TrueCatalog {
                 .body();
     }
 
-    private void takeIn(Row row) {
-        if (row.version() > version && becomesDeleted(row)) {
+    /** A recovery marks the rows that an interrupted deletion left, but the state went long before. */
+    private void takeIn(Row row, long recovered) {
+        if (row.version() > version && becomesDeleted(row) && row.version() != recovered) {
             deletions.put(row.app(), new Deletion(row.version(), fleet.nextCount()));
         }
         Row known = rows.get(row.hostname());
