@@ -74,13 +74,15 @@ public final class Recovery {
                 : Session.once(context, session -> LossReport.forget(session.context()));
     }
 
-    /** Riders are first looked for before the halt, so that most refusals change nothing. */
+    /** Riders are first looked for before the halt, so that most refusals change nothing. None leaves a cluster in an empty bucket. */
     private CompletableFuture<Result> run(boolean noneCutOff) {
         var riders = new RiderCheck(session);
         return readCluster()
                 .thenCompose(_ -> noneCutOff ? Futures.done() : riders.refuseOnAnySign())
                 .thenCompose(_ -> halt.impose())
                 .thenCompose(_ -> fence.barAndWait())
+                .thenCompose(
+                        _ -> noneCutOff || halt.written() != null ? Futures.done() : riders.refuseWithoutSettings())
                 .thenCompose(_ -> readCluster())
                 .thenCompose(found -> restoreCluster(
                         found.flatMap(Recovery::clusterIn),

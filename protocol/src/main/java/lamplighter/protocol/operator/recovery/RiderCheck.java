@@ -39,8 +39,14 @@ record RiderCheck(Session session) {
 
     /** For when the leases have run out, and so every box that reaches the bucket has put back what it knows. */
     CompletableFuture<Void> refuseUnlessRuledOut() {
-        return refuseOnAnySign().thenCompose(_ -> session.choicesCopy().read()).thenAccept(copy -> {
-            if (copy.isEmpty() && session.rosters().head() == null) {
+        return refuseOnAnySign()
+                .thenCompose(_ -> session.rosters().head() == null ? refuseWithoutSettings() : Futures.done());
+    }
+
+    /** For a bucket that has no roster. */
+    CompletableFuture<Void> refuseWithoutSettings() {
+        return session.choicesCopy().read().thenAccept(copy -> {
+            if (copy.isEmpty()) {
                 throw refusal("the bucket has lost its settings, so ride-out may have been on");
             }
         });

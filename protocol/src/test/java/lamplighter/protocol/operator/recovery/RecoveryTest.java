@@ -290,6 +290,17 @@ class RecoveryTest {
     }
 
     @Test
+    void aRecoveryThatIsRefusedLeavesAnEmptyBucketEmpty() {
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.runFor(Duration.ofSeconds(1));
+        world.keys("").forEach(world::erase);
+
+        assertThatThrownBy(cluster::recover).hasMessageContaining("--none-cut-off");
+
+        assertThat(world.keys("")).isEmpty();
+    }
+
+    @Test
     void aBeatThatRidesOutStopsARecoveryThoughRideOutIsOff() {
         var profile = new Profile("cut-off", "pool", "cut-off:1", "key", 1, "test");
         var term = new WitnessTerm(1, List.of("edge"), 3500, true);
