@@ -58,9 +58,9 @@ final class LiveRows implements Iterable<Row> {
     }
 
     /** Roughly: one that the overlay has revived or rewritten counts again. */
-    long tombstones() {
+    long count(Row.Status status) {
         return Stream.concat(base.rows(), overlay.values().stream())
-                .filter(row -> !row.isLive())
+                .filter(row -> row.status() == status)
                 .count();
     }
 

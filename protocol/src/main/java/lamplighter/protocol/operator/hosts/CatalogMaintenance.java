@@ -76,7 +76,7 @@ public final class CatalogMaintenance {
     private void countTombstones() {
         long least = Math.max(LEAST_TO_COLLECT, catalog.hostnames() / 2);
         long tombstones = catalog.tombstones();
-        kept = Math.min(kept, tombstones);
+        kept = Math.min(kept, catalog.count(Row.Status.REMOVED)); // An app's rows are kept until it is deleted.
         then(
                 tombstones - kept < least ? Futures.done() : collect(least),
                 "collect removed hostnames, as 'hosts collect' does",

@@ -126,8 +126,9 @@ class TombstoneCollectorTest {
         assertThat(collect()).isEqualTo(new Collected(1, 0));
     }
 
-    @Test
-    void anEdgeCollectsByItselfOnceThereAreMany() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEdgeCollectsByItselfOnceThereAreMany(boolean ofAnAppThatIsDeletedLater) {
         cluster.add(SHOP, null);
         cluster.startBoxes("a");
         Context edge = cluster.world.context("edge");
@@ -135,12 +136,16 @@ class TombstoneCollectorTest {
         follower.start();
         new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
         List<Assignment> churn = TestCluster.numbered("preview", 101_000).stream()
-                .map(one -> new Assignment(one.hostname(), SHOP))
+                .map(one -> new Assignment(one.hostname(), ofAnAppThatIsDeletedLater ? "previews" : SHOP))
                 .toList();
         cluster.add(churn);
         cluster.remove(churn.stream().map(Assignment::hostname).toArray(String[]::new));
 
         cluster.world.runFor(Duration.ofMinutes(10));
+        if (ofAnAppThatIsDeletedLater) {
+            cluster.world.await(cluster.changes.deleteApp("previews"));
+            cluster.world.runFor(Duration.ofMinutes(10));
+        }
 
         assertThat(follower.tombstones()).isLessThan(5);
         assertThat(follower.rows()).extracting(Row::hostname).containsExactly(SHOP);
