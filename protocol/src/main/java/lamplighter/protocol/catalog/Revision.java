@@ -133,6 +133,15 @@ public final class Revision {
                 .toList();
     }
 
+    /** That page with the base's rows alone, and of the base's version. Null if it has none. */
+    public static byte @Nullable [] bodyBefore(PageRef folded, Catalog base) {
+        Page stored = base.page(folded.number());
+        Set<Row> logged = base.logged(folded.number());
+        var ref = new PageRef(
+                folded.number(), base.head().version(), base.head().writes().getLast());
+        return stored == null && logged.isEmpty() ? null : Page.encode(ref, stored, logged);
+    }
+
     /** @param base must have this page loaded */
     public byte[] body(PageRef folded, Catalog base) {
         Collection<Row> rows = new TreeSet<>(Row.BY_KEY);

@@ -52,7 +52,9 @@ public final class Commit {
         return session.catalogs()
                 .pages(base, revision.folded().stream().mapToInt(PageRef::number), null)
                 .thenCompose(loaded -> loaded.tag().equals(base.tag())
-                        ? writePages(loaded, revision).thenApply(_ -> true)
+                        ? writePages(loaded, revision)
+                                .thenCombine(
+                                        SparePages.saveCommitted(session, loaded, revision.folded()), (_, _) -> true)
                         : completedFuture(false))
                 .thenCombine(slotsReady, (current, _) -> current)
                 .thenCompose(current -> current && session.context().elapsed(readAt, SLOW)

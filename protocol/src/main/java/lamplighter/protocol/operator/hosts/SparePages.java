@@ -13,10 +13,12 @@ import lamplighter.protocol.bucket.ListResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.Fanout;
 import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.CatalogReader;
 import lamplighter.protocol.catalog.Page;
 import lamplighter.protocol.catalog.PageRef;
+import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.operator.Session;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A backup lists the bucket and then reads it, so it has neither a page that was written after the listing nor one that was
  * replaced before its turn. It always has some version of a fixed key, and reads these after the head, since they sort later.
  * For the key to be in the listing, it is made, empty, as soon as the head's log has a row of that page.
+ *
+ * <p>The writer may die after its head, or the backup be quicker. So the rows that are committed already go there before it.
  */
 public final class SparePages {
     private final Session session;
@@ -52,10 +56,22 @@ public final class SparePages {
         var due = new TreeMap<>(waiting);
         waiting.clear();
         return Fanout.each(due.entrySet(), CatalogReader.PAGES_AT_ONCE, page -> {
-            String key = PageRef.spareKey(page.getKey());
             existing.set(page.getKey());
-            return Futures.amend(session.context(), key, found -> replacing(key, found, page.getValue()));
+            return write(session, page.getKey(), page.getValue());
         });
+    }
+
+    /** For before the head that names these pages. No row of the commit itself may go there yet, since it may never land. */
+    static CompletableFuture<Void> saveCommitted(Session session, Catalog base, List<PageRef> folded) {
+        return Fanout.each(folded.stream().filter(PageRef::isBySlot).toList(), CatalogReader.PAGES_AT_ONCE, page -> {
+            byte[] body = Revision.bodyBefore(page, base);
+            return body == null ? Futures.done() : write(session, page.number(), body);
+        });
+    }
+
+    private static CompletableFuture<Void> write(Session session, int number, byte[] body) {
+        String key = PageRef.spareKey(number);
+        return Futures.amend(session.context(), key, found -> replacing(key, found, body));
     }
 
     private static Optional<Write> replacing(String key, GetResult.@Nullable Found found, byte[] body) {

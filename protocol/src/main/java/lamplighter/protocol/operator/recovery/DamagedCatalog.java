@@ -218,7 +218,7 @@ final class DamagedCatalog {
                         .thenAccept(found -> found.ifPresent(object -> keepSpare(number, object.body()))));
     }
 
-    /** A spare is behind its page if the writer died, or was of a release that keeps none. */
+    /** A spare lacks its page's last commit if the writer died, and more if that was of a release that keeps none. */
     private void keepSpare(int number, byte[] body) {
         PageRef page = Page.refIn(body).orElse(null);
         if (page != null

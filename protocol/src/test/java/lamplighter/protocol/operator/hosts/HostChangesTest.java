@@ -130,6 +130,7 @@ class HostChangesTest {
 
         List<TestWorld.Call> gets = world.takeCalls().stream()
                 .filter(call -> call.kind().equals("get") && !call.key().equals(CatalogHead.COPY_KEY))
+                .filter(call -> !call.key().startsWith(PageRef.SPARE_PREFIX))
                 .toList();
         assertThat(gets).anyMatch(call -> call.key().startsWith(PageRef.PREFIX));
         assertThat(gets.getFirst().key())

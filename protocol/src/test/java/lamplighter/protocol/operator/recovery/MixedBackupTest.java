@@ -375,6 +375,27 @@ class MixedBackupTest {
     }
 
     @Test
+    void andThoughTheirWriterDiesJustAfterItsHead() {
+        cluster.add(TestCluster.numbered("old", 3000));
+        cluster.add(TestCluster.numbered("logged", 400));
+        world.await(cluster.changes.tidied());
+        List<String> listing = world.keys("catalog/");
+        TestWorld.Machine interrupted = world.machine("interrupted");
+        long version = cluster.head().version();
+        var _ = new HostChanges(interrupted.context()).add(TestCluster.numbered("new", 3000), false, Progress.NONE);
+        world.runUntil(
+                () -> cluster.head().version() > version && cluster.head().reservedMillis() == 0);
+        interrupted.kill();
+        world.keys("catalog/").stream().filter(key -> !listing.contains(key)).forEach(world::erase);
+
+        cluster.recover();
+
+        assertThat(cluster.rows())
+                .filteredOn(row -> !row.hostname().startsWith("new"))
+                .hasSize(3409);
+    }
+
+    @Test
     void andThoughTheyAreReplacedAfterItHasReadTheHead() {
         cluster.add(TestCluster.numbered("old", 3000));
         world.runFor(Duration.ofSeconds(11));
