@@ -34,3 +34,5 @@ An older page may bring back a hostname that was removed since; the report says 
 **Not covered.** An app that the copy never had, because it was made later or the disk is empty, is unknown to `recover`, and so is its name. Nodes of 0.4.0 neither write spares nor heed the mark.
 
 **Without the fix,** as an independent review ran it. With the spares unread, the copies lose about 2,500 and 5,500 hostnames. With no mark left, both tests of default apps are given one.
+
+A writer that died between its head and its spares got past this fix: see [F205](F205-interrupted-import-costs-a-backup-hostnames.md).
