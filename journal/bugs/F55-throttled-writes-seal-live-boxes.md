@@ -91,3 +91,8 @@ It does not apply on a slow bucket, or where the fleet is too large for its budg
 
 **What no rule can remove.** A dead box and one whose every write fails leave the same bucket, and a death must be known in 45 s. So a warden that is lucky throughout can still seal a box that is not.
 Both cases in the last row came in the first 20 s of a spell, in a fleet with few writes to judge by. The box had stopped serving by then, so the harm is one needless failover.
+
+With today's rules, 3 of 6,600 simulated spells of 60 s sealed a live box (3 to 30 boxes, 65 to 90% of writes refused). Two came within 15 s of the spell's start, from a warden that had seen too few failures,
+and one after 34 s in which nothing of that box's landed. Doubting the bucket at a warden's first failed write would end the first kind, and would slow an ordinary failover to 20 s whenever one write in eight had failed. It was not tried.
+
+`aBoxWhoseWritesAllFailWhileMostOfEveryonesDoIsNotSealed` in `KnownGapsTest` shows the second kind, and is expected to fail.

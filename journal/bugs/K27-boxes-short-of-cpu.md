@@ -4,7 +4,7 @@
 
 **How it showed.** 81 of 600 boxes were sealed, against none with 0.3.0, in one run each. Agents, 200 to a process, lapsed 573 times against twice.
 
-**Cause.** Not traced. It is right to seal a box that is too starved to beat; the bug is whatever made 0.4.0's agents busier. A box that keeps being sealed is also given slots again, after its probation.
+**Cause.** See below. It is right to seal a box that is too starved to beat; the bug is whatever made 0.4.0's agents busier. A box that keeps being sealed is also given slots again, after its probation.
 
 **Tried.** Nothing for this drill. [F93](F93-large-commits-lapse-a-box.md) and F92 each take unbounded work off the thread that beats, but the drill has neither load, and was not run again.
 
@@ -19,7 +19,20 @@ But the 600 protocol threads took about 1.45 cores before the fault, against 0.7
 | The same, with a roll call after 12 s of quiet and not 0.6 s | 42% | under 5% |
 
 So agents do need half as much CPU again as 0.3.0's, or more, and a machine that just carried those can starve these. The [roll call's](../reachability.md) pings explain about a third of it, and they are what finds a cut box
-in 3 s. The rest was not traced. No test shows this half, since the simulator gives work no cost in time.
+in 3 s.
+
+**Where it goes.** A profile of 200 idle boxes in one process (7dc7cf6) found no hot spot. Each protocol thread was woken 12 times a second, for about 0.2 ms; signing and sending bucket calls was 30% of the samples, and a third of those calls
+were checks of bindings. The simulator counts the same work as tasks a second, for an idle box with ten slots:
+
+| | with three edges | with none |
+|---|---|---|
+| 0.3.0 | 5.0 | 3.7 |
+| 0.4.0, which added the roll call | 9.7 | 6.6 |
+| 0.5.0, which also [checks its bindings](F141-stateless-owner-never-checks.md) and [keeps what it has seen](K8-unnoticed-restore.md) | 13.2 | 10.0 |
+
+So it is the price of three safeguards, and none can go without bringing a worse bug back. It comes to a third of a percent of a core for each box, which matters only where hundreds share a few cores, as in that drill.
+
+**Test.** `anIdleAgentHasAsLittleToDoAsItOnceHad` in `KnownGapsTest`, expected to fail.
 
 ## A box that kept being sealed was given slots again
 

@@ -3,7 +3,9 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.catalog.CatalogHead;
@@ -135,6 +137,31 @@ class KnownGapsTest extends Incident {
 
         assertThat(owner()).isNotEqualTo(dead);
         demand(get() instanceof Answer.Served, "it is served within 60 s");
+    }
+
+    /** By chance it takes thousands of spells, so one box is given that luck. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F55-throttled-writes-seal-live-boxes.md", withExceptions = Gap.class)
+    void aBoxWhoseWritesAllFailWhileMostOfEveryonesDoIsNotSealed() {
+        open(6, 0);
+        BoxMachine unlucky = bystanders().getFirst();
+        fleet.store().refuse(Access.WRITE, Failure.Kind.UNAVAILABLE, 0.55, seconds(43));
+        unlucky.uplink().delayRequests("put ", FOR_GOOD, seconds(43));
+
+        demand(!within(60, () -> count(Event.SEALED) > 0), "a box that stayed up keeps its bindings");
+    }
+
+    /** Time is virtual, so this counts the tasks of the protocol thread, on which an idle agent spends its CPU. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K27-boxes-short-of-cpu.md", withExceptions = Gap.class)
+    void anIdleAgentHasAsLittleToDoAsItOnceHad() {
+        open(12, 3, 120, Settings.DEFAULT);
+        runFor(60);
+        var tasks = new AtomicInteger();
+        bystanders().getFirst().process().afterEachTask(tasks::incrementAndGet);
+        runFor(120);
+
+        demand(tasks.get() <= 6 * 120, "at most six tasks a second, where 0.3.0 ran five");
     }
 
     @Test
