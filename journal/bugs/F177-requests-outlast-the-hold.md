@@ -15,16 +15,21 @@
 Each figure is one run on real processes. The testers' app committed on SIGTERM and slept after 3 s, so the first two rows were common in their runs.
 
 **Fix.** One clock, the edge's, which starts as the request arrives (`RoutedRequest`). A box gives a request back after half a second of waiting for a handover or for a commit, and the edge sends it again.
-So the last try can end half a second after the timeout. Two spans are left out, since neither is a wait for the fleet:
+So the last try can end half a second after the timeout. Any longer time at a box is left out, unless the edge found the box silent, since it was no wait for the fleet: the app was starting,
+or had a read which `retry-reads` then takes to the heir.
 
-- The wait for an app's start, if a planned move then ends it. A move during a storm of wakes would otherwise fail every request that was over 25 s old.
-- The time that an app had a read which `retry-reads` then takes to the heir. A long poll would otherwise never be retried.
+**The first version (9b601d0) failed requests,** as an independent test of it showed:
+
+| | cause | fix |
+|---|---|---|
+| With 30 s polls and `--drain-timeout 35s`, as the manual advises, a move failed 20 of 55 | The wait behind a poll counted, and 0.4.0 had allowed 45 s. | A box whose drain is longer than the default keeps such requests, 20 s at a time, so that the wait is left out. |
+| A long poll was not retried, and a slow start had no hold left, if the request had ever been held | Time was left out only before the first hold, and of a wake only for a move. | It is left out at each return, for any reason. |
 
 **Weighed.** The edge could send the time that is left, and the box answer with how much of its wait was a wake. That is two new fields, which nodes of 0.4.0 would not send. Giving the request back needs none:
 an edge of 0.4.0 knows both reasons.
 
-**Tests.** `timeThatARequestSpentAtABoxWithoutALeaseCountsAsHeld` and `aRequestThatLongAwaitedItsAppsStartStillWaitsForAPlannedMove` in `ProxyTest`; `QuietMomentTest.aHandoverThatDragsOnLeavesTheWaitingToTheEdge`;
+**Tests.** `timeThatARequestSpentAtASilentBoxCountsAsHeld` and the three after it in `ProxyTest`; `OneSidedOutageTest.aPauseOfTheirBoxCountsTowardsTheirWait`; `QuietMomentTest.aHandoverThatDragsOnLeavesTheWaitingToTheEdge`;
 `OnDemandAppTest.aRequestWaitsAtItsEdgeWhileTheLastRunsCommitIsUnsettled`.
 
-**Cost.** Requests that a longer wait would have saved are refused at 25 s. With a `--drain-timeout` above its default, raise `--hold-timeout` too.
+**Cost.** Requests that a longer wait would have saved are refused at 25 s.
 A request that a move holds crosses to its box up to twice a second, and may go on 0.25 s later than it did. That load was not measured.

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlotApps {
     private static final Duration CUT_TICK = Duration.ofMillis(10);
+
+    /** Well within the time for which an edge awaits a reply. */
+    private static final Duration HOLD_IN_A_LONG_DRAIN = Duration.ofSeconds(20);
+
     private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
     private static final Duration STOP_RETRY = Duration.ofSeconds(1);
 
@@ -83,13 +87,23 @@ final class SlotApps {
             usage.app.serve(request);
         } else {
             held.add(request);
-            scheduler.after(RoutedRequest.HELD_AT_A_BOX, () -> {
+            scheduler.after(longestHold(), () -> {
                 if (held.contains(request)) {
                     request.turnAway(Refusal.MOVING);
                 }
             });
             request.whenEnded(() -> held.remove(request));
         }
+    }
+
+    /**
+     * An edge's hold covers the usual drain. An operator who allows a longer one wants requests to wait for it, and an edge does not
+     * count the time for which they are kept here.
+     */
+    private Duration longestHold() {
+        return timeouts.drain().compareTo(AppTimeouts.DEFAULT.drain()) > 0
+                ? HOLD_IN_A_LONG_DRAIN
+                : RoutedRequest.HELD_AT_A_BOX;
     }
 
     /** Puts idle apps to sleep, forgets those that have long been, and reports on the rest. */

@@ -139,10 +139,20 @@ class QuietMomentTest {
 
     @Test
     void aHandoverThatDragsOnLeavesTheWaitingToTheEdge() throws Exception {
+        fixture.drainTimeout = AppTimeouts.DEFAULT.drain();
         fixture.open().get("shop").get();
         assertThat(awaitQuiet(true).get()).isTrue();
 
         assertThat(refusal(fixture.get("shop").orTimeout(15, SECONDS))).isEqualTo("moving");
+    }
+
+    @Test
+    void aLongerDrainThanTheEdgesHoldCoversIsWaitedOutHere() throws Exception {
+        fixture.drainTimeout = ofSeconds(35);
+        fixture.open().get("shop").get();
+        assertThat(awaitQuiet(true).get()).isTrue();
+
+        assertStillWaiting(fixture.get("shop"), ofSeconds(2));
     }
 
     @Test

@@ -68,6 +68,7 @@ class ProxyTest implements Routing {
     private final Set<String> heardFrom = ConcurrentHashMap.newKeySet();
     private final Set<String> undialled = ConcurrentHashMap.newKeySet();
     private volatile Settings settings = Settings.DEFAULT;
+    private volatile Duration silence = Duration.ZERO;
     private Limits limits = Limits.BOX;
     private Relay relay;
     private HeldRequests held;
@@ -98,6 +99,11 @@ class ProxyTest implements Routing {
     @Override
     public void replied(Member box) {
         heardFrom.add(box.box());
+    }
+
+    @Override
+    public Duration silenceOf(Member box) {
+        return silence;
     }
 
     @Override
@@ -204,8 +210,9 @@ class ProxyTest implements Routing {
     }
 
     @Test
-    void timeThatARequestSpentAtABoxWithoutALeaseCountsAsHeld() throws IOException {
+    void timeThatARequestSpentAtASilentBoxCountsAsHeld() throws IOException {
         start(10, Duration.ofSeconds(1));
+        silence = Duration.ofSeconds(1);
         decision = box("b", 1, exchange -> refuseAfter(1100, exchange, "lease-lapsed"));
 
         assertRefused(post().join(), 503, "lease-lapsed");
@@ -213,19 +220,59 @@ class ProxyTest implements Routing {
     }
 
     @Test
-    void aRequestThatLongAwaitedItsAppsStartStillWaitsForAPlannedMove() throws Exception {
+    void soDoesTheMomentForWhichABoxKeepsItEachTime() throws IOException {
+        start(10, Duration.ofSeconds(1));
+        var asked = new AtomicInteger();
+        decision = box("b", 1, exchange -> {
+            asked.incrementAndGet();
+            refuseAfter(500, exchange, "bucket-away");
+        });
+
+        assertRefused(post().join(), 503, "bucket-away");
+        assertThat(asked.get()).isLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"moving", "lease-lapsed"})
+    void aWaitForItsAppsStartDoesNotThoughItWasHeldBefore(String reason) throws Exception {
         start(10, Duration.ofSeconds(5));
         Decision heir = box("heir", 2, this::serve);
-        decision = box("old", 1, exchange -> {
+        Decision slow = box("slow", 1, exchange -> {
             decision = new Decision.Hold(Refusal.MOVING);
-            refuseAfter(5100, exchange, "moving");
+            refuseAfter(5100, exchange, reason);
         });
+        decision = new Decision.Hold(Refusal.MOVING);
         var reply = post();
-        Runnable wake = waiters.poll(30, SECONDS);
-        decision = heir;
-        wake.run();
+        releaseTo(slow);
+        releaseTo(heir);
 
         assertThat(reply.join().body()).isEqualTo("served");
+    }
+
+    @Test
+    void norDoesALongPollsTimeWithABoxThatDies() throws Exception {
+        start(10, Duration.ofSeconds(5));
+        settings = settings.withRetryReads(true);
+        Decision heir = box("heir", 2, this::serve);
+        Decision.Forward doomed = box("doomed", 1, _ -> {});
+        decision = new Decision.Hold(Refusal.MOVING);
+        var reply = client.sendAsync(
+                HttpRequest.newBuilder(URI.create("http://shop.example/")).build(),
+                HttpResponse.BodyHandlers.ofString());
+        releaseTo(doomed);
+        Thread.sleep(5100);
+        decision = new Decision.Refuse(Refusal.NO_OWNER);
+        relay.abandon(Proxy.upstream(doomed.owner()));
+        releaseTo(heir);
+
+        assertThat(reply.get(30, SECONDS).body()).isEqualTo("served");
+    }
+
+    private void releaseTo(Decision route) throws InterruptedException {
+        Runnable wake = waiters.poll(30, SECONDS);
+        assertThat(wake).as("it is held").isNotNull();
+        decision = route;
+        wake.run();
     }
 
     private static void refuseAfter(int millis, Exchange exchange, String reason) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * afterwards, since a refusal says that no app saw it.
  *
  * <p>A request that was here before its owner was known to be gone waits for the next. One that arrives for a known
- * orphan waits for {@code orphan-wait} only. The time runs from its arrival, since it may first have waited at a box.
+ * orphan waits for {@code orphan-wait} only. The time runs from its arrival, and stands still while an app has it or starts for it.
  *
  * <p>A subclass does the I/O, and calls everything here on the one thread that the request belongs to.
  */
@@ -41,6 +41,7 @@ public abstract class RoutedRequest {
     private final HeldRequests held;
 
     private Decision.@Nullable Forward tried;
+    private LocalTick sentAt = LocalTick.LONG_AGO;
     private boolean knewOwner;
     private Duration pause = FIRST_PAUSE;
     private @Nullable LocalTick waitingSince;
@@ -97,11 +98,10 @@ public abstract class RoutedRequest {
     protected final void refusedByBox(Refusal refusal) {
         noteReply();
         undeliveredSince = null;
-        if (refusal == Refusal.MOVING) {
-            // Any time before that went to its app's start, and a planned move is to fail no request for being slow to
-            // wake.
-            leaveOutTimeBefore(scheduler().now().minus(HELD_AT_A_BOX));
-        }
+        // A box that ran kept it no longer than that for the fleet's sake. The rest went to its app's start, or to a
+        // long drain.
+        leaveOutTimeAtTheBox(
+                Spans.max(HELD_AT_A_BOX, routing.silenceOf(requireNonNull(tried).owner())));
         routeAgain(refusal, held.timeout());
     }
 
@@ -129,7 +129,7 @@ public abstract class RoutedRequest {
                         Stream.of(requireNonNull(tried).owner().incarnation()))
                 .toList();
         droppedAt = scheduler().now();
-        leaveOutTimeBefore(droppedAt); // An app had it, as it has a long poll.
+        leaveOutTimeAtTheBox(Duration.ZERO); // An app had it, as it has a long poll.
         route();
         return true;
     }
@@ -140,11 +140,8 @@ public abstract class RoutedRequest {
         return waited;
     }
 
-    /** Once it has been held, the time runs on whatever follows. */
-    private void leaveOutTimeBefore(LocalTick moment) {
-        if (waited == null) {
-            waitingSince = moment.orLater(requireNonNull(waitingSince));
-        }
+    private void leaveOutTimeAtTheBox(Duration butFor) {
+        waitingSince = requireNonNull(waitingSince).plus(scheduler().now().leftAt(sentAt.plus(butFor)));
     }
 
     private void act(Decision decision) {
@@ -162,6 +159,7 @@ public abstract class RoutedRequest {
                     stopWaiting();
                     knewOwner = true;
                     tried = route;
+                    sentAt = scheduler().now();
                     forward(route);
                 }
             }
@@ -208,7 +206,7 @@ public abstract class RoutedRequest {
     /**
      * Routes again when the decision changes, or after the pause.
      *
-     * @param timeout counted from the request's arrival
+     * @param timeout counted from the request's arrival, less the time that is left out
      */
     private void hold(Decision decision, Refusal reason, Duration timeout, Duration thisPause) {
         Duration left =

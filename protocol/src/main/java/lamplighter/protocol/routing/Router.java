@@ -31,7 +31,7 @@ public final class Router implements Routing {
     private static final Duration BOXES_RESUME = Duration.ofSeconds(6);
     /** A silent box may have beaten once more than it told this edge, and its seal takes a moment. */
     private static final Duration SEALED_WITHIN = Duration.ofSeconds(5);
-    /** A released slot that nobody has claimed for this long is an orphan. */
+    /** A released slot that nobody has claimed for this long is an orphan, unless its heir answers. */
     private static final Duration HANDOVER = Duration.ofSeconds(8);
 
     /** Anybody can make names up, so all that the catalog lacks wait on the share of one app. */
@@ -174,6 +174,12 @@ public final class Router implements Routing {
     }
 
     @Override
+    public Duration silenceOf(Member box) {
+        BoxSession session = sessions.of(box);
+        return session == null ? Duration.ZERO : session.silence.recentLength();
+    }
+
+    @Override
     public void dialFailed(String incarnation) {
         sessions.dialFailed(incarnation);
     }
@@ -209,11 +215,17 @@ public final class Router implements Routing {
             case HELD -> leaseRuns && !suspected ? null : silent(route.session());
             case LEAVING -> leaseRuns ? new Decision.Hold(Refusal.MOVING) : silent(route.session());
             case RELEASED ->
-                context.elapsed(route.since(), HANDOVER)
-                        ? unlessBucketAway(Refusal.NO_OWNER)
-                        : new Decision.Hold(Refusal.MOVING);
+                context.elapsed(route.since(), HANDOVER) ? unclaimed(slot) : new Decision.Hold(Refusal.MOVING);
             case ORPHANED -> new Decision.Refuse(Refusal.NO_OWNER);
         };
+    }
+
+    /** An heir that answers is still trying, as it is in an outage of writes that the leases outlast. */
+    private Decision unclaimed(int slot) {
+        BoxSession heir = sessions.of(follower.roster().heir(slot));
+        return heir != null && !heir.silence.isSuspected() && !isBucketAway()
+                ? new Decision.Hold(Refusal.NO_OWNER)
+                : unlessBucketAway(Refusal.NO_OWNER);
     }
 
     /** The box is suspected, or its lease is not known to run. In an outage that is so of every box that still answers. */

@@ -1,5 +1,6 @@
 package lamplighter.protocol.routing;
 
+import java.time.Duration;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.Refusal;
 import lamplighter.protocol.roster.Member;
@@ -19,6 +20,9 @@ public interface Routing {
 
     /** The box has answered a request, if only to refuse it. */
     void replied(Member box);
+
+    /** For how long the box has been suspected, or was until a moment ago. */
+    Duration silenceOf(Member box);
 
     /** A connection for requests could not be made. */
     void dialFailed(String incarnation);

@@ -19,11 +19,16 @@ final class SilenceDetector {
 
     private static final int LASTING_AFTER = 5;
 
+    /** Time for the answers that a silence held up to arrive. */
+    private static final int REMEMBERED_FOR = 10;
+
     private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(1);
 
     private volatile boolean forwarded;
     private volatile boolean replied;
     private volatile boolean suspected;
+    private volatile long recentLength;
+    private long sinceSuspected;
     /** Since the first request after the last sign of life. Negative if there has been none. */
     private long sinceForwarded = -1;
 
@@ -52,6 +57,11 @@ final class SilenceDetector {
     /** Any thread may ask. */
     boolean isSuspected() {
         return suspected;
+    }
+
+    /** Of the silence for which the box is suspected, or was a moment ago. Any thread may ask. */
+    Duration recentLength() {
+        return TICK.multipliedBy(recentLength);
     }
 
     boolean isLasting() {
@@ -99,6 +109,12 @@ final class SilenceDetector {
             heard();
         } else if (sinceAsked >= 0 && ++sinceAsked >= SUSPECT_AFTER + allowance + extraTicks && !suspected) {
             suspected = true;
+        }
+        sinceSuspected = suspected ? 0 : sinceSuspected + 1;
+        if (suspected) {
+            recentLength = sinceAsked;
+        } else if (sinceSuspected == REMEMBERED_FOR) {
+            recentLength = 0;
         }
     }
 

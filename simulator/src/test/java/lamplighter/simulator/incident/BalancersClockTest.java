@@ -3,6 +3,8 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.BucketHealth.Access;
+import lamplighter.protocol.bucket.Failure;
 import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The store's {@code Date} comes from a balancer, whose clock has drifted from that of the stamps. */
 class BalancersClockTest extends Incident {
     @ParameterizedTest
-    @ValueSource(ints = {-60, 10, 60})
+    @ValueSource(ints = {-60, 10, 60, 120})
     void boxesAreDrainedTheDeadAreReplacedAndNewcomersJoin(int secondsAhead) {
         open(6, 1);
         fleet.store().table().setDateAhead(seconds(secondsAhead));
@@ -24,6 +26,12 @@ class BalancersClockTest extends Incident {
         BoxMachine dead = owner();
         dead.powerOff();
         assertThat(runUntilShopLeaves(dead)).isLessThan(25);
+
+        fleet.store().refuse(Access.WRITE, Failure.Kind.UNAVAILABLE, 0.9, seconds(30));
+        runFor(60);
+        assertThat(count(Event.SEALED))
+                .as("an outage of writes seals no live box")
+                .isOne();
 
         dead.start();
         assertThat(runUntil(() -> history.roster().named(dead.name()) != null)).isLessThan(15);

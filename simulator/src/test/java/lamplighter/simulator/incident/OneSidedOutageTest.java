@@ -158,6 +158,30 @@ class OneSidedOutageTest extends Incident {
     }
 
     @Test
+    void theyWaitForASlotBetweenOwnersThoughNoLeaseLapses() {
+        open(6, 1, 1, lease(20));
+        fleet.operator().drain(owner().name());
+        runUntil(() -> owner() == null);
+        fleet.store().refuse(WRITE, UNAVAILABLE, 1, seconds(13));
+        runFor(10);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void aPauseOfTheirBoxCountsTowardsTheirWait() {
+        open(6, 1, 1, lease(20));
+        runUntilItHasBeaten(owner());
+        fleet.store().refuse(WRITE, UNAVAILABLE, 1, FOR_GOOD);
+        runUntil(() -> !serves(owner()) || secondsSince(lifeOf(owner()).lastBeatAt()) > 17.5);
+        owner().pause(seconds(2.8));
+        var answer = send(false);
+
+        assertThat(runUntil(answer::isDone)).isLessThan(26);
+        assertThat(answer.join()).isInstanceOf(Answer.Refused.class);
+    }
+
+    @Test
     void writesThatReturnLongBeforeReadsEndNoBox() {
         open(6, 1, 24, Settings.DEFAULT);
         nothingMovesIn(() -> {
