@@ -248,7 +248,9 @@ public final class BeatTable {
         return observed.age != null
                 && context.elapsed(observed.seemsSince(context.now()), LONGEST_EXCUSE)
                 && !context.elapsed(observed.seenAt, BucketHealth.OUTAGE)
-                && health.refusedWrites().landedOftenSince(nextDue(observed).orLater(health.readsReturnedAt()));
+                && health.refusedWrites()
+                        .landedOftenSince(
+                                nextDue(observed).orLater(observed.age.since()).orLater(health.readsReturnedAt()));
     }
 
     /** A slow bucket is left out. Leases stretch on one, and its deadlines have no room for more. */
