@@ -44,3 +44,7 @@ Barring such a box for good was weighed: a fault that has passed would then need
 **Tests.** `ProbationTest`. A box that starves 70 s after it gets slots is given them 8 times in an hour, the last after 16 minutes.
 
 **Cost.** A box that was mended in place waits out its probation, unless it is restarted.
+
+## A storm of wakes that once failed its check
+
+One run in five of a check on one core had the awake apps wait 6.5 s, and took 82 s. It is likely that another check, which pins a hundred busy processes to the same core, was running. Alone it passed, with 0.4 s and 43 s; beside that check again it gave 6.2 s and 83 s, and the box lapsed.
