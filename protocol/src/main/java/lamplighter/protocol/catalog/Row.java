@@ -101,11 +101,16 @@ public record Row(
     }
 
     /**
-     * A tombstone of no hostname, which keeps this row's slot known to the app once the row has left it. A {@link SplitApp} may
-     * have state there, and its deletion must find that.
+     * A tombstone of no hostname, by which a deletion of this row's app finds the state that it may have in this row's slot.
+     * It lies in the app's own slot, since releases up to 0.4.0 take that from any one row.
      */
-    public Row asStray(long newVersion) {
-        return new Row(STRAY + slot, app, slot, NEVER_LIVE, Status.REMOVED, newVersion);
+    public Row asStray(int ownSlot, long newVersion) {
+        return new Row(STRAY + stateSlot(), app, ownSlot, NEVER_LIVE, Status.REMOVED, newVersion);
+    }
+
+    /** The slot in which this row says that its app may have state. */
+    public int stateSlot() {
+        return isStray() ? Integer.parseInt(hostname.substring(STRAY.length())) : slot;
     }
 
     /** False for the tombstones that only store a fact, under a name that no hostname can have. */

@@ -187,6 +187,29 @@ public record Binding(
                 claim);
     }
 
+    /** Lists these apps as deleted at that version, but keeps their state. No row up to it then vouches for that state. */
+    public Binding disowning(List<String> apps, long version, String newWrite) {
+        var gone = new TreeMap<>(purged);
+        apps.forEach(app -> gone.merge(app, version, Math::max));
+        return new Binding(
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                owner,
+                catalog,
+                order,
+                cause,
+                since,
+                states,
+                gone,
+                restarts,
+                failedOn,
+                awaits,
+                purgeHistory,
+                claim);
+    }
+
     /** Asks the owner to restart one app. New code may start where the old did not, so its failures are forgotten. */
     public Binding restarting(String app, String newWrite) {
         var asked = new TreeMap<>(restarts);
@@ -249,9 +272,10 @@ public record Binding(
      */
     public LongUnaryOperator generationReached() {
         long now = generation;
-        SortedMap<Long, Long> recoveries = PurgeHistory.of(this).recoveries();
-        return version ->
-                recoveries.tailMap(version + 1).values().stream().findFirst().orElse(now);
+        var recoveries = new TreeMap<>(PurgeHistory.of(this).recoveries());
+        return version -> Optional.ofNullable(recoveries.higherEntry(version))
+                .map(Map.Entry::getValue)
+                .orElse(now);
     }
 
     /** An owner, past or present, that has left the roster but may still be serving, cut off with its witnesses. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.PageRef;
@@ -195,7 +196,11 @@ final class AppDeletion {
     }
 
     private static List<Integer> slotsOf(List<Row> rows) {
-        return rows.stream().map(Row::slot).distinct().sorted().toList();
+        return rows.stream()
+                .flatMap(row -> Stream.of(row.slot(), row.stateSlot()))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private static List<Row> undeleted(List<Row> rows) {

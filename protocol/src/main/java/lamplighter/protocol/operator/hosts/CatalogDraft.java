@@ -514,8 +514,8 @@ final class CatalogDraft {
             created.add(row);
         } else if (before.slot() != row.slot()) {
             dropped.add(before); // A hostname of a split app joins the rest.
-            if (before.status() != Row.Status.DELETED) {
-                put(before.asStray(version));
+            if (before.status() != Row.Status.DELETED && !before.isStray()) {
+                put(before.asStray(row.slot(), version));
             }
         }
         keepStored(row.hostname());

@@ -1,5 +1,8 @@
 package lamplighter.protocol.operator.hosts;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Comparator;
 import java.util.List;
 import lamplighter.protocol.catalog.Row;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is stored as a tombstone under a name that no hostname can have.
  */
-record GenerationFloor(long generation, int slots, long version) {
+public record GenerationFloor(long generation, int slots, long version) {
     /** The one that a collection is working towards. */
     static final String PLANNED = "-planned";
 
@@ -20,9 +23,19 @@ record GenerationFloor(long generation, int slots, long version) {
     /** @param rows those of one of the two names */
     static @Nullable GenerationFloor in(List<Row> rows) {
         return rows.stream()
-                .findAny()
+                .findFirst()
                 .map(row -> new GenerationFloor(row.floor(), -Integer.parseInt(row.app()), row.version()))
                 .orElse(null);
+    }
+
+    /** That of the last collection among these rows. All zero if there was none. */
+    public static GenerationFloor reachedAmong(List<Row> rows) {
+        return requireNonNullElse(
+                in(rows.stream()
+                        .filter(row -> row.hostname().equals(REACHED))
+                        .sorted(Comparator.comparingLong(Row::floor).reversed())
+                        .toList()),
+                new GenerationFloor(0, 0, 0));
     }
 
     static boolean isStoredIn(Row row) {

@@ -5,12 +5,14 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.Event;
@@ -53,8 +55,8 @@ final class TombstoneCollector {
     private final Slots slots;
     private final Orders orders;
 
-    /** The slots whose tombstones may go. */
-    private final BitSet fenced = new BitSet();
+    /** The slots whose tombstones may go, each with its generation. */
+    private final Map<Integer, Long> fenced = new HashMap<>();
 
     private long highest;
     private int covered;
@@ -62,7 +64,7 @@ final class TombstoneCollector {
     /** An app that was split may have state in a slot where it has no hostname. */
     private record Place(String app, int slot) {
         Place(Row row) {
-            this(row.app(), row.slot());
+            this(row.app(), row.stateSlot());
         }
     }
 
@@ -83,7 +85,7 @@ final class TombstoneCollector {
             // An edit that changes nothing still mends the head's copy, which an interrupted collection may have
             // missed.
             long kept = tombstones(catalog);
-            return spare(catalog).count() < least
+            return spare(catalog, _ -> true).count() < least
                     ? writer.edit(List.of(), Progress.NONE, _ -> new Collected(0, kept))
                     : survey().thenCompose(
                                     _ -> writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan))
@@ -155,7 +157,7 @@ final class TombstoneCollector {
                                 Progress.NONE,
                                 slot -> slots.read(slot).thenAccept(stored -> {
                                     if (isWithin(plan, stored.binding())) {
-                                        fenced.set(slot);
+                                        fenced.put(slot, stored.binding().generation());
                                     }
                                 }))
                         .thenApply(_ -> owned));
@@ -170,8 +172,8 @@ final class TombstoneCollector {
 
     private CompletableFuture<Collected> drop(GenerationFloor plan, long before) {
         return session.catalog(PageRef.namePages()).thenCompose(catalog -> {
-            List<Row> rows = spare(catalog)
-                    .filter(row -> fenced.get(row.slot())
+            List<Row> rows = spare(catalog, this::isReached)
+                    .filter(row -> fenced.containsKey(row.slot())
                             && row.version() < plan.version()
                             && row.floor() <= plan.generation())
                     .limit(ROWS_AT_ONCE)
@@ -198,14 +200,23 @@ final class TombstoneCollector {
         return rows.stream().filter(draft::drop).filter(Row::isOfAHostname).count();
     }
 
+    /** Until it is, as while no box runs, a recovery knows the app's state only by a tombstone's floor. */
+    private boolean isReached(Row live) {
+        long generation = fenced.getOrDefault(live.slot(), 0L);
+        return generation == 0 || live.floor() < generation;
+    }
+
     /** The tombstones that serve rule 10 alone. An app's rows are all in the page of its name. */
-    private static Stream<Row> spare(Catalog catalog) {
+    private static Stream<Row> spare(Catalog catalog, Predicate<Row> isServed) {
         return PageRef.namePages().boxed().flatMap(page -> {
             List<Row> rows = catalog.rowsIn(page)
                     .filter(row -> PageRef.ofName(row.app()) == page && !GenerationFloor.isStoredIn(row))
                     .toList();
-            Set<Place> served =
-                    rows.stream().filter(Row::isLive).map(Place::new).collect(toSet());
+            Set<Place> served = rows.stream()
+                    .filter(Row::isLive)
+                    .filter(isServed)
+                    .map(Place::new)
+                    .collect(toSet());
             return rows.stream()
                     .filter(row -> !row.isLive()
                             && !row.isMoving()

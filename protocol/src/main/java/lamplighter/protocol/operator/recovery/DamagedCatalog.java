@@ -51,7 +51,11 @@ final class DamagedCatalog {
     private final boolean fromCopy;
     private long version;
 
-    private record Key(String hostname, String app) {}
+    private record Key(String hostname, String app) {
+        Key(Row row) {
+            this(row.hostname(), row.app());
+        }
+    }
 
     private DamagedCatalog(Optional<GetResult.Found> found, Optional<CatalogHead> copy) {
         CatalogHead original = found.flatMap(object -> Json.decode(object.body(), CatalogHead.class))
@@ -90,7 +94,7 @@ final class DamagedCatalog {
     int slotsInUse() {
         return newest.values().stream()
                         .filter(Row::isOfAnApp)
-                        .mapToInt(Row::slot)
+                        .mapToInt(row -> Math.max(row.slot(), row.stateSlot()))
                         .max()
                         .orElse(-1)
                 + 1;
@@ -103,14 +107,13 @@ final class DamagedCatalog {
         var apps = new HashMap<String, Integer>();
         // Pages of commits that never landed may contradict the rest. The newest live row wins.
         for (Row row : newest.values().stream()
-                .filter(row -> !row.isStray())
                 .sorted(Comparator.comparing(Row::isLive)
+                        .thenComparing(row -> !row.isStray())
                         .thenComparingLong(Row::version)
                         .reversed()
                         .thenComparing(Row.BY_KEY))
                 .toList()) {
-            int slot =
-                    apps.computeIfAbsent(row.app(), app -> head == null ? state.slotOf(app, row.slot()) : row.slot());
+            int slot = apps.computeIfAbsent(row.app(), _ -> head == null ? likeliestSlot(row, state) : row.slot());
             Row.Status status = row.isLive() && !live.add(row.hostname()) ? Row.Status.REMOVED : row.status();
             rows.add(new Row(
                     row.hostname(),
@@ -125,16 +128,30 @@ final class DamagedCatalog {
         return rows;
     }
 
+    /** That of the app's state, unless a row says that this lies outside its slot. */
+    private int likeliestSlot(Row row, SurvivingState state) {
+        int slot = state.slotOf(row.app(), row.slot());
+        Row stray = SurvivingState.place(row.app(), slot).asStray(row.slot(), 0);
+        return newest.containsKey(new Key(stray)) ? row.slot() : slot;
+    }
+
     /** Adds a row for each other slot that the app of one of those rows has a row or state in, so that its deletion reaches that. */
     List<Row> withStrays(List<Row> rows, SurvivingState state) {
         var slots = new HashMap<String, Integer>();
-        rows.forEach(row -> slots.put(row.app(), row.slot()));
-        Stream<Row> strays = Stream.concat(newest.values().stream(), state.places())
-                .filter(row ->
-                        row.status() != Row.Status.DELETED && slots.getOrDefault(row.app(), row.slot()) != row.slot())
-                .map(row -> row.asStray(version))
-                .distinct();
-        return Stream.concat(rows.stream(), strays).toList();
+        var all = new LinkedHashMap<Key, Row>();
+        for (Row row : rows) {
+            slots.put(row.app(), row.slot());
+            all.put(new Key(row), row);
+        }
+        Stream.concat(newest.values().stream().filter(row -> !row.isStray()), state.places())
+                .forEach(row -> {
+                    int own = slots.getOrDefault(row.app(), row.slot());
+                    if (row.status() != Row.Status.DELETED && own != row.slot()) {
+                        Row stray = row.asStray(own, version);
+                        all.put(new Key(stray), stray);
+                    }
+                });
+        return List.copyOf(all.values());
     }
 
     Revision.Totals totals(List<Row> rows, int slots) {
@@ -241,6 +258,6 @@ final class DamagedCatalog {
     }
 
     private void keep(Row row) {
-        newest.merge(new Key(row.hostname(), row.app()), row, (a, b) -> a.version() >= b.version() ? a : b);
+        newest.merge(new Key(row), row, (a, b) -> a.version() >= b.version() ? a : b);
     }
 }

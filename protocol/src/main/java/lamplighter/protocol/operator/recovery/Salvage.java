@@ -167,6 +167,18 @@ final class Salvage {
                 .thenCompose(outcome -> outcome instanceof ConditionalWrite.Landed ? Futures.done() : check(slot));
     }
 
+    /** The binding says so too, since the catalog may be lost again. */
+    private CompletableFuture<Void> disown(int slot, List<String> apps, long version) {
+        return objects.read(slot)
+                .thenCompose(stored -> Futures.write(
+                        context,
+                        stored.binding()
+                                .disowning(apps, version, context.uniqueId())
+                                .replacing(stored.tag())))
+                .thenCompose(outcome ->
+                        outcome instanceof ConditionalWrite.Landed ? Futures.done() : disown(slot, apps, version));
+    }
+
     private CompletableFuture<Repair> rebuildCatalog(DamagedCatalog catalog, int slots, StoreTime now) {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
         stayAbove(catalog.version());
@@ -197,6 +209,11 @@ final class Salvage {
         // The slots and this head were read under our halt, or else a rival has finished and they may not match.
         return halt.confirm()
                 .thenCompose(_ -> losses.add(lost))
+                .thenCompose(_ -> session.each(
+                        matched.stranded().entrySet(),
+                        "",
+                        Progress.NONE,
+                        slot -> disown(slot.getKey(), slot.getValue(), catalog.version())))
                 .thenCompose(_ -> commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision))
                 .thenCompose(_ -> commit.writeHead(catalog.tag(), revision.head()))
                 .thenCompose(landed -> landed

@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator.recovery;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.operator.hosts.GenerationFloor;
 import lamplighter.protocol.ownership.Binding;
 
 /**
@@ -33,7 +35,8 @@ final class SurvivingState {
 
     private record Place(String app, int slot) {}
 
-    record Matched(List<Row> rows, List<String> losses) {}
+    /** @param stranded by slot, the apps that have state there and do not get it */
+    record Matched(List<Row> rows, SortedMap<Integer, List<String>> stranded, List<String> losses) {}
 
     void add(Binding binding) {
         Binding.Order order = binding.order();
@@ -57,10 +60,10 @@ final class SurvivingState {
     /** A row for each slot in which an app has state. */
     Stream<Row> places() {
         return states.entrySet().stream()
-                .flatMap(app -> app.getValue().keySet().stream().map(slot -> tombstone(app.getKey(), slot)));
+                .flatMap(app -> app.getValue().keySet().stream().map(slot -> place(app.getKey(), slot)));
     }
 
-    private static Row tombstone(String app, int slot) {
+    static Row place(String app, int slot) {
         return new Row(app, app, slot, 0, Row.Status.REMOVED, 0);
     }
 
@@ -68,9 +71,10 @@ final class SurvivingState {
     Matched match(List<Row> rows) {
         var byApp = rows.stream().map(this::afterDeletions).collect(groupingBy(Row::app, LinkedHashMap::new, toList()));
         var doubtful = new ArrayList<String>();
-        var stranded = new ArrayList<String>();
+        var stranded = new TreeMap<Integer, List<String>>();
+        GenerationFloor collected = GenerationFloor.reachedAmong(rows);
         states.forEach((app, slots) -> {
-            List<Row> own = byApp.computeIfAbsent(app, _ -> List.of(tombstone(app, slots.firstKey())));
+            List<Row> own = byApp.computeIfAbsent(app, _ -> List.of(standIn(app, slots.firstKey(), collected)));
             int slot = own.getFirst().slot();
             LongUnaryOperator reached = slots.get(slot);
             if (reached != null && !belongTo(reached, own)) {
@@ -83,7 +87,8 @@ final class SurvivingState {
             }
             slots.keySet().stream()
                     .filter(other -> other != slot)
-                    .forEach(other -> stranded.add(app + " in " + Binding.key(other)));
+                    .forEach(other -> stranded.computeIfAbsent(other, _ -> new ArrayList<>())
+                            .add(app));
         });
         var losses = new ArrayList<String>();
         if (!doubtful.isEmpty()) {
@@ -95,7 +100,11 @@ final class SurvivingState {
         }
         if (!stranded.isEmpty()) {
             losses.add("these apps also have state outside their own slot, which they do not get: "
-                    + String.join(", ", stranded));
+                    + stranded.entrySet().stream()
+                            .flatMap(slot ->
+                                    slot.getValue().stream().map(app -> app + " in " + Binding.key(slot.getKey())))
+                            .sorted()
+                            .collect(joining(", ")));
         }
         // An edge would finish a move into such an app, and so give it a hostname after all.
         var closed = new HashSet<>(doubtful);
@@ -104,7 +113,23 @@ final class SurvivingState {
                         .flatMap(List::stream)
                         .map(row -> closed.contains(row.movingTo()) ? row.withMovingTo(null, row.version()) : row)
                         .toList(),
+                stranded,
                 losses);
+    }
+
+    /**
+     * For an app that has state and no row. If the slot is older than the last collection, that may have dropped the rows of its
+     * deletion. If the slot knows of another app of that name, nothing says whose the state is.
+     */
+    private Row standIn(String app, int slot, GenerationFloor collected) {
+        Row.Status status = deletions.containsKey(new Place(app, slot)) ? Row.Status.DELETED : Row.Status.REMOVED;
+        return new Row(
+                app,
+                app,
+                slot,
+                collected.generation(),
+                status,
+                collected.version() > 0 ? collected.version() : Long.MAX_VALUE);
     }
 
     /** A catalog that is older than the bindings still has the rows of apps that were deleted since. */

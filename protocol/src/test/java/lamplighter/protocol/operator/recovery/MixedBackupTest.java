@@ -14,6 +14,7 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,6 +195,59 @@ class MixedBackupTest {
                 .isEmpty();
     }
 
+    /** A copy spans the deletion, a collection, and the name's return in another slot. */
+    private void strandTheFirstCustomersState() {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        world.await(cluster.changes.collect(0, Progress.NONE));
+        cluster.add(SHOP, null);
+        olderBindings.run();
+        assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP + " in apps/0");
+        cluster.settle();
+    }
+
+    /** Releases up to 0.4.0 delete an app, and add to it, in the slot of its first row. */
+    @Test
+    void allRowsOfSuchAnAppNameItsOwnSlot() {
+        strandTheFirstCustomersState();
+        world.await(cluster.changes.collect(0, Progress.NONE));
+
+        assertThat(world.await(AppReport.ofApp(cluster.context, SHOP)).rows())
+                .extracting(Row::slot)
+                .containsExactly(1, 1);
+
+        deleteShop();
+        assertThat(Binding.decode(0, world.body(Binding.key(0))).orElseThrow().states())
+                .isEmpty();
+    }
+
+    @Test
+    void thatStateIsNamedAgainWhenTheCatalogIsLost() {
+        strandTheFirstCustomersState();
+        world.keys("catalog/").forEach(world::erase);
+
+        assertThat(cluster.recover().losses()).anyMatch(loss -> loss.contains("left with no hostname: " + SHOP));
+    }
+
+    @Test
+    void andStaysOutsideTheAppIfItsPagesAreLeft() {
+        cluster.add(TestCluster.numbered("old", 3000));
+        strandTheFirstCustomersState();
+        List.of(CatalogHead.KEY, CatalogHead.COPY_KEY).forEach(world::erase);
+
+        assertThat(cluster.recover().losses()).anyMatch(loss -> loss.contains(SHOP + " in apps/0"));
+    }
+
+    @Test
+    void anAppThatWasDeletedAndCollectedDuringTheCopyIsNamed() {
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        world.await(cluster.changes.collect(0, Progress.NONE));
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("left with no hostname: " + SHOP);
+    }
+
     @Test
     void aCancelledMoveIntoAnAppCastsNoDoubtOnItsSuccessor() {
         for (int i = 0; i < 4; i++) {
@@ -265,8 +319,22 @@ class MixedBackupTest {
         cluster.shutDown("b");
         cluster.remove(SHOP);
         cluster.add(SHOP, SHOP);
+        world.await(cluster.changes.collect(0, Progress.NONE));
 
         assertThat(cluster.recover().losses()).isEmpty();
+    }
+
+    @Test
+    void aLostCatalogCastsNoDoubtOnSlotsThatAnEarlierRecoveryReplaced() {
+        cluster.powerOff("a");
+        cluster.powerOff("b");
+        world.erase(Binding.key(0));
+        cluster.recover();
+        cluster.startBoxes("c");
+        cluster.commit(SHOP, "again");
+        world.keys("catalog/").forEach(world::erase);
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("its copy were lost");
     }
 
     @Test
