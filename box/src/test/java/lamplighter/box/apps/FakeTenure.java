@@ -51,7 +51,7 @@ final class FakeTenure implements Tenure {
 
     @Override
     public AppLife lifeOf(String app) {
-        return new AppLife(app, "c", 0, slot(), 0, 0, 0, false);
+        return new AppLife(app, "c", 0, slot(), 0, 0, 0, false, 1, Long.MAX_VALUE);
     }
 
     @Override

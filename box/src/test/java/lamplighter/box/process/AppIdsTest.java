@@ -60,7 +60,8 @@ class AppIdsTest {
 
         assertThat(List.of(first, second, third)).doesNotHaveDuplicates();
         assertThat(ids.of(successor(9))).isEqualTo(new AppIds.Id(third, false));
-        assertThat(ids.of(new AppLife("shop", "imported", 0, 1, 0, 0, 0, false)).value())
+        assertThat(ids.of(new AppLife("shop", "imported", 0, 1, 0, 0, 0, false, 1, Long.MAX_VALUE))
+                        .value())
                 .isEqualTo(third);
     }
 
@@ -68,7 +69,7 @@ class AppIdsTest {
     void withNoRecordOnlyASuccessorThatOlderReleasesNeverRanLeavesTheIdOfItsName() throws IOException {
         int ofTheName = onANewMachine(life("shop"));
 
-        assertThat(onANewMachine(new AppLife("shop", "c", 0, 1, 5, 5, 0, false)))
+        assertThat(onANewMachine(new AppLife("shop", "c", 0, 1, 5, 5, 0, false, 1, Long.MAX_VALUE)))
                 .isEqualTo(ofTheName);
         assertThat(onANewMachine(successor(5))).isNotEqualTo(ofTheName);
     }
@@ -85,9 +86,9 @@ class AppIdsTest {
 
     @Test
     void aMachineThatSawADeletionRemembersItWhateverTheBucketForgets() throws IOException {
-        var restored = new AppLife("shop", "c", 7, 1, 0, 0, 0, false);
-        var collected = new AppLife("shop", "c", 0, 2, 0, 0, 0, false);
-        var imported = new AppLife("shop", "d", 7, 1, 0, 0, 0, false);
+        var restored = new AppLife("shop", "c", 7, 1, 0, 0, 0, false, 1, Long.MAX_VALUE);
+        var collected = new AppLife("shop", "c", 0, 2, 0, 0, 0, false, 1, Long.MAX_VALUE);
+        var imported = new AppLife("shop", "d", 7, 1, 0, 0, 0, false, 1, Long.MAX_VALUE);
         for (AppLife next : List.of(restored, collected, imported)) {
             var ids = new AppIds(Files.createTempDirectory(records, ""), 100, 1 << 20);
             ids.retire(successor(5));
@@ -101,7 +102,8 @@ class AppIdsTest {
         var ids = new AppIds(records, 100, 1000);
         int successors = ids.of(successor(5)).value();
 
-        assertThat(ids.of(new AppLife("shop", "c", 7, 1, 0, 0, 0, false)).value())
+        assertThat(ids.of(new AppLife("shop", "c", 7, 1, 0, 0, 0, false, 1, Long.MAX_VALUE))
+                        .value())
                 .isNotEqualTo(successors);
     }
 
@@ -110,7 +112,8 @@ class AppIdsTest {
         var ids = new AppIds(records, 100, 1000);
         int before = ids.of(life("shop")).value();
 
-        assertThat(ids.of(new AppLife("shop", "c", 7, 2, 0, 0, 0, false)).value())
+        assertThat(ids.of(new AppLife("shop", "c", 7, 2, 0, 0, 0, false, 1, Long.MAX_VALUE))
+                        .value())
                 .isNotEqualTo(before);
     }
 
@@ -122,7 +125,8 @@ class AppIdsTest {
         Files.delete(link);
         Files.createDirectories(link.resolve("in-the-way"));
 
-        assertThat(ids.of(new AppLife("shop", "c", 0, 1, 9, 0, 0, false))).isEqualTo(new AppIds.Id(id, false));
+        assertThat(ids.of(new AppLife("shop", "c", 0, 1, 9, 0, 0, false, 1, Long.MAX_VALUE)))
+                .isEqualTo(new AppIds.Id(id, false));
     }
 
     private int onANewMachine(AppLife life) throws IOException {
@@ -132,10 +136,10 @@ class AppIdsTest {
     }
 
     private static AppLife life(String app) {
-        return new AppLife(app, "c", 0, 1, 0, 0, 0, false);
+        return new AppLife(app, "c", 0, 1, 0, 0, 0, false, 1, Long.MAX_VALUE);
     }
 
     private static AppLife successor(long deleted) {
-        return new AppLife("shop", "c", 0, 1, deleted, deleted, 0, true);
+        return new AppLife("shop", "c", 0, 1, deleted, deleted, 0, true, 1, Long.MAX_VALUE);
     }
 }

@@ -1,5 +1,7 @@
 package lamplighter.protocol.ownership;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.roster.RosterHead;
 
@@ -13,6 +15,8 @@ import lamplighter.protocol.roster.RosterHead;
  * @param deleted the version of the name's last deletion in this slot, or 0 if the slot remembers none
  * @param forgotten no deletion that the slot has forgotten had a higher version
  * @param isSuccessor whether that deletion was carried out by a release that tells the two apps apart
+ * @param generation the slot's
+ * @param collected no collection that the bucket remembers had a higher generation
  */
 public record AppLife(
         String app,
@@ -22,7 +26,11 @@ public record AppLife(
         long catalog,
         long deleted,
         long forgotten,
-        boolean isSuccessor) {
+        boolean isSuccessor,
+        long generation,
+        long collected) {
+    /** A collection lifts every slot at least this far above the roster's floor. */
+    public static final long COLLECTION_STEP = 1000;
 
     /** Reads it from the bucket, for an app that this box does not own. Any thread may ask. */
     @FunctionalInterface
@@ -31,11 +39,16 @@ public record AppLife(
     }
 
     /** What a machine keeps of it. */
-    public record Mark(int slot, long catalog, long deleted) {}
+    public record Mark(
+            int slot,
+            long catalog,
+            long deleted,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long generation) {}
 
     static AppLife of(String app, Binding binding, RosterHead head) {
         PurgeHistory history = PurgeHistory.of(binding);
         long deleted = binding.purged().getOrDefault(app, 0L);
+        Long collected = head.collected();
         return new AppLife(
                 app,
                 head.cluster(),
@@ -44,17 +57,23 @@ public record AppLife(
                 binding.catalog(),
                 deleted,
                 history.forgotten(),
-                deleted > 0 && !history.older().contains(app));
+                deleted > 0 && !history.older().contains(app),
+                binding.generation(),
+                collected != null && binding.generation() <= head.floor() + COLLECTION_STEP
+                        ? collected
+                        : Long.MAX_VALUE);
     }
 
     public Mark mark() {
-        return new Mark(slot, catalog, deleted);
+        return new Mark(slot, catalog, deleted, generation);
     }
 
     /** Whether this is the app that left that mark. If the slot may have forgotten a deletion since, it is not. */
     public boolean continues(Mark earlier) {
         if (earlier.slot() != slot) {
-            return false;
+            // Only a collection lets a deleted app's name leave its slot. Without one, the bucket lost the app, and it
+            // was imported.
+            return collected < earlier.generation() && earlier.generation() <= floor && deleted == 0 && forgotten == 0;
         }
         return deleted > 0
                 ? earlier.deleted() == deleted

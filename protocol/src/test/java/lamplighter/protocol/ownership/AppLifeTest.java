@@ -3,11 +3,16 @@ package lamplighter.protocol.ownership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.operator.Progress;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AppLifeTest {
     private static final String SHOP = "shop.example";
@@ -44,17 +49,51 @@ class AppLifeTest {
         assertThat(shop(cluster).continues(second)).isTrue();
     }
 
-    @Test
-    void soIsOneThatComesBackInAnotherSlot() {
+    @ParameterizedTest
+    @ValueSource(strings = {"collect add", "recover collect add", "collect recover add", "collect add recover"})
+    void soIsOneThatComesBackInAnotherSlot(String steps) {
         TestCluster cluster = clusterWithShop(4);
         AppLife first = shop(cluster);
 
         cluster.world.await(cluster.changes.deleteApp(SHOP));
-        cluster.world.await(cluster.changes.collect(0, Progress.NONE));
-        cluster.add(SHOP, null);
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "collect" -> cluster.world.await(cluster.changes.collect(0, Progress.NONE));
+                case "add" -> cluster.add(SHOP, SHOP);
+                default -> cluster.recover();
+            }
+            cluster.world.runFor(Duration.ofSeconds(30));
+        }
 
         assertThat(shop(cluster).slot()).isNotEqualTo(first.slot());
         assertThat(shop(cluster).continues(first.mark())).isFalse();
+    }
+
+    @Test
+    void anAppThatIsImportedIntoAnotherSlotAfterARestoreIsTheSame() {
+        var cluster = new TestCluster(1, 4);
+        cluster.add("old.example", null);
+        cluster.startBoxes("a");
+        cluster.world.await(cluster.changes.collect(0, Progress.NONE));
+        var backup = new TreeMap<String, byte[]>();
+        cluster.world.keys("").forEach(key -> backup.put(key, cluster.world.body(key)));
+        cluster.add(SHOP, null);
+        AppLife before = shop(cluster);
+        cluster.world.keys("").forEach(cluster.world::erase);
+        backup.forEach(cluster.world::store);
+        cluster.recover();
+
+        cluster.add("another.example", "another");
+        cluster.add(SHOP, SHOP);
+
+        assertThat(shop(cluster).slot()).isNotEqualTo(before.slot());
+        assertThat(shop(cluster).continues(before.mark())).isTrue();
+    }
+
+    @Test
+    void aMarkNeedNotHaveAGeneration() {
+        assertThat(Json.decode("{\"slot\":1,\"catalog\":2,\"deleted\":0}".getBytes(UTF_8), AppLife.Mark.class))
+                .contains(new AppLife.Mark(1, 2, 0, 0));
     }
 
     @Test

@@ -25,6 +25,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.hosts.HostChanges.Collected;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.ownership.Binding;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TombstoneCollector {
     /** Room for the changes of owner that a slot may have before its turn. One that has more keeps its tombstones. */
-    private static final long HEADROOM = 1000;
+    private static final long HEADROOM = AppLife.COLLECTION_STEP;
 
     private static final int SLOTS_AT_ONCE = 32;
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);

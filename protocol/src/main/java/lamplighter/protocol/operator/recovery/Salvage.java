@@ -28,6 +28,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.hosts.Commit;
+import lamplighter.protocol.operator.hosts.GenerationFloor;
 import lamplighter.protocol.operator.hosts.PageSweeper;
 import lamplighter.protocol.operator.hosts.SparePages;
 import lamplighter.protocol.ownership.Binding;
@@ -58,8 +59,11 @@ final class Salvage {
     /** An interrupted import, or a collection under format 1, leaves objects for unopened slots. Those stay shut. */
     private int slotsUsed;
 
-    /** @param floor above every generation, epoch and catalog version that has been issued */
-    record Repair(long floor, StoreTime now, int slots, long hostnames) {}
+    /**
+     * @param floor above every generation, epoch and catalog version that has been issued
+     * @param collected the generation of the catalog's last collection, or 0
+     */
+    record Repair(long floor, StoreTime now, int slots, long hostnames, long collected) {}
 
     /** @param hasOldFormat whether releases that keep up no spare copies may have changed the catalog */
     Salvage(Session session, Progress progress, Halt halt, LossReport losses, boolean hasOldFormat) {
@@ -221,7 +225,12 @@ final class Salvage {
                                 .save(revision.head())
                                 .thenCompose(_ -> new SparePages(session).save(revision.head(), commit.slotPages()))
                                 .thenCompose(_ -> new PageSweeper(context).sweepSoon())
-                                .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames()))
+                                .thenApply(_ -> new Repair(
+                                        floor,
+                                        now,
+                                        slots,
+                                        totals.hostnames(),
+                                        GenerationFloor.reachedAmong(rows).generation()))
                         : DamagedCatalog.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));
     }
