@@ -3,10 +3,12 @@ package lamplighter.protocol.box;
 import java.time.Duration;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.BucketHealth;
+import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.BeatWriter;
 import lamplighter.protocol.membership.Lease;
 import lamplighter.protocol.ownership.Holdings;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterFollower;
 import lamplighter.protocol.time.LocalTick;
 
@@ -74,9 +76,23 @@ final class Reachability {
     boolean isStuck(Holdings holdings) {
         boolean throttling = context.bucketHealth().throttling(context.now());
         boolean cannotRead = follower.unanswered().compareTo(Timings.LONGEST_LEASE) > 0;
-        return (throttling ? cannotRead && !beatsAreRefusedToo() : cannotRead || holdings.isStuck())
+        return (throttling
+                        ? cannotRead && !beatsAreRefusedToo()
+                        : cannotRead || (holdings.isStuck() && mayAskToBeEmptied()))
                 && lease.runsOnBeats()
                 && context.elapsed(runningSince.orLater(beats.steadySince()), LATELY);
+    }
+
+    /**
+     * A box whose claims hang closes no slot, and the heirs that polled for its releases would fill a slow bucket. There it
+     * stays on probation, unless no box is left to stand by for it.
+     */
+    private boolean mayAskToBeEmptied() {
+        Roster roster = follower.roster();
+        return !context.bucketHealth().isSlow()
+                || roster.members().stream()
+                        .noneMatch(member -> member.state() == BoxState.SERVING
+                                && !roster.drained().contains(member.box()));
     }
 
     /** A busy bucket refuses calls of every kind. One that refuses only this box's reads may do so for ever. */

@@ -76,6 +76,7 @@ public final class Holdings {
     private Roster reconciled;
     private boolean emptying;
     private boolean wasStuck;
+    private boolean claimHangs;
 
     /**
      * @param known the roster that the box knew before the one that admitted it
@@ -139,11 +140,13 @@ public final class Holdings {
         Duration hanging = health.resendAfter().multipliedBy(HANGING_IN_RESENDS);
         // A throttle holds up every box alike. Only those of writes are known by their prefix.
         boolean throttled = health.throttling(context.now()) || health.throttledLately(context.now());
-        return (health.isLagging() && isClaiming())
-                || (context.elapsed(beatsSteadySince.orLater(health.bindingThrottledAt()), hanging)
-                        && claims.values().stream()
-                                .anyMatch(claim ->
-                                        throttled ? claim.isWritingFor(hanging) : claim.isCallingFor(hanging)));
+        boolean toBlame = context.elapsed(beatsSteadySince.orLater(health.bindingThrottledAt()), hanging)
+                && claims.values().stream()
+                        .anyMatch(claim -> throttled ? claim.isWritingFor(hanging) : claim.isCallingFor(hanging));
+        // One late beat must not take it back, or standbys would hand their slots to a box that cannot claim them.
+        claimHangs = toBlame
+                || (claimHangs && claims.values().stream().anyMatch(claim -> claim.isCallingFor(BucketHealth.OUTAGE)));
+        return claimHangs || (health.isLagging() && isClaiming());
     }
 
     private boolean isClaiming() {

@@ -61,6 +61,10 @@ final class OpenSlots {
         long most = Math.max(
                 2L * Math.ceilDiv(roster.slots(), boxes),
                 (long) roster.timings().spareRate() / boxes);
+        if (context.bucketHealth().isSlow() && open.size() > most) {
+            // All boxes' reads would fill a slow bucket, and hold up the standbys that are named.
+            open.removeIf(slot -> !roster.lacksStandby(slot));
+        }
         open.stream().limit(most).forEach(slot -> pick(slot, roster.lacksStandby(slot)));
     }
 

@@ -71,20 +71,6 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/F169-site-that-cannot-write-bindings.md", withExceptions = Gap.class)
-    void aSiteIsReplacedInABrownOutWhileAnotherCannotWriteBindings() {
-        for (int after = 0; after < 5; after++) {
-            settle(600, 0, 8192, Settings.DEFAULT);
-            worstBrownOut();
-            pool(1).forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD));
-            runFor(after);
-            pool(2).forEach(Machine::powerOff);
-
-            runWatchedBy("ReboundIn60", 70);
-        }
-    }
-
-    @Test
     @ExpectedToFail(value = "journal/bugs/K20-third-of-3000-boxes.md", withExceptions = Gap.class)
     void theWorstCaseOfThreeThousandBoxesFitsTheDeadlines() {
         var deadlines = new Deadlines(new Timings(Settings.DEFAULT, 3000), CatalogHead.DEFAULT_SLOTS);

@@ -96,14 +96,18 @@ class UnwritableBindingsTest extends Incident {
         assertThat(runUntil(() -> everySlotHasAnOwnerOutside(List.of()))).isLessThan(50);
     }
 
-    @Test
-    void aSiteIsReplacedWhileAnotherCannotWriteBindings() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteIsReplacedWhileAnotherCannotWriteBindings(boolean inABrownOut) {
         settle(600, 0, 8192, Settings.DEFAULT);
+        if (inABrownOut) {
+            worstBrownOut();
+        }
         pool(1).forEach(UnwritableBindingsTest::losesItsWrites);
         List<BoxMachine> dead = pool(2);
         dead.forEach(Machine::powerOff);
 
-        assertThat(runUntil(() -> everySlotHasAnOwnerOutside(dead))).isLessThan(50);
+        assertThat(runUntil(() -> everySlotHasAnOwnerOutside(dead))).isLessThan(inABrownOut ? 60 : 50);
     }
 
     @ParameterizedTest
