@@ -1,4 +1,4 @@
-# F169: a site that beats and cannot write bindings keeps orphans for over 60 s (fixed, except in a brown-out)
+# F169: a site that beats and cannot write bindings keeps orphans for over 60 s (fixed)
 
 **Found by** the simulator's campaign at the reference size, seed 1070600014 at 7e5aee6, with the new fault `BINDINGS_UNWRITABLE`. All figures are simulated.
 
@@ -20,12 +20,17 @@ The same four draws take 11 to 23 s; without the rule about pools, 23 to 38 s.
 **A wrong step.** With standbys gathered in one pool, levelling took them for load and moved slots that were served, whose releases then hung. `whenNoBoxCanWriteABindingOnlyTheDeadBoxsSlotsGoDark`
 caught it. Levelling does not count standbys' slots.
 
-**What is left.** The same site in the worst brown-out, which is more failure than a brown-out has. One death is then rebound in 41 s (56 s before), but the orphans of 10 to 200 deaths mostly miss the 60 s.
-They did before too. Heirs of the unwell boxes' slots poll for releases that never come, and their reads fill the bucket.
-Two remedies were tried and not committed, since neither kept the deadline: trying fewer open slots on a slow bucket, and polling every 15 s there.
-Left to try: do not empty a box whose claims hang, since it closes no slot anyway.
+**In the worst brown-out** the first fix was not enough. One death was rebound in 41 s (56 s before), and the orphans of 10 to 200 deaths mostly waited for minutes, as they had before.
+
+| step, each added to those before | 10 to 40 deaths | 200 deaths |
+|---|---|---|
+| On a slow bucket such a box stays on probation and is not emptied. It closes no slot anyway, and the heirs' polls filled the bucket. | No miss, but slots keep going dark again | Missed |
+| Probation lasts as long as the claim hangs. One late beat had ended it, and standbys then handed their slots back. | 35 to 40 s | 62 and 72 s |
+| On a slow bucket, boxes leave open slots to the named standbys when more are opened at once than one box would try. | 36 to 48 s | 40 to 50 s |
+
+With 100 deaths it takes 44 to 53 s. Without the first step, the other two missed in two draws of four. Polling for a release every 15 s did not help, and was not committed.
 
 **Tests.** In `UnwritableBindingsTest`: `orphansAreReboundThoughASiteCannotWriteBindings`, `aSiteIsReplacedWhileAnotherCannotWriteBindings`, `theOneBoxThatCanWriteBindingsTakesTheOrphansThoughItIsUnwell` and
-`anOrphanIsTakenAgainWhenTheBoxThatStoodInDies`. What is left: `aSiteIsReplacedInABrownOutWhileAnotherCannotWriteBindings` in `KnownGapsTest`, expected to fail.
+`anOrphanIsTakenAgainWhenTheBoxThatStoodInDies`.
 
-**Cost.** If writes of bindings stall for 4 to 15 s in a failover, standbys read the slots of those heirs, and an orphan may move twice. Not measured.
+**Cost.** If writes of bindings stall for 4 to 15 s in a failover, standbys read the slots of those heirs, and an orphan may move twice. In a brown-out, the slots of many standbys that die wait for the next standby, and not for any box. Neither is measured.

@@ -20,6 +20,7 @@ which made the work later, and so brought more of them in.
 
 **Left to try.** Have survivors poll less often while the mark is being renewed.
 
-**Cost.** If all of the first 32 die just after such a spell, the takeover is 10 s later. The sum does not have that term.
+**Cost.** If all of the first 32 die just after such a spell, the takeover is 10 s later. The sum does not have that term: its brown-out has a third of the boxes die, who would not be those 32.
+At 600 boxes, with all but the last in rank dying after such a spell, twelve draws were known in 19 to 29 s and rebound in 35 to 40 s. `StandInTest` keeps one.
 
 **Test.** `theWorstCaseOfThreeThousandBoxesFitsTheDeadlines` in `KnownGapsTest`, expected to fail. It checks the sum. The simulation takes three minutes, so no test shows the fix.

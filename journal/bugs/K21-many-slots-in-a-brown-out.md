@@ -19,7 +19,10 @@ Without the failures it takes 48 to 51 s.
 **What is left.** The requests alone take 46 s, of the 785 a second that beats and polls leave. So nothing else may go wrong. If two sites die 20 s apart in that brown-out, with leases of 20 s, 13,600 slots
 are claimed in turn, and the longest wait was 59, 60 and 67 s. With the default of 8,192 slots it was 38 to 48 s.
 
-**Left to try.** Name standbys after one missed beat when leases are long: the bucket is idle for 12 s before they read. For a cold start, record the created objects' tags, so that no claim needs a read.
+**Tried, and removed.** The bucket is idle for 12 s before the standbys read, so f1c35e5 named them after one missed beat when a quarter of the fleet was overdue. They began 8 s sooner, but a third of the
+slots went to standbys that were dead too, and the reads held up the seals. Three of the test's five draws still took 60 s or more, and the loss of two sites took 43 to 51 s from the second, against 42 to 46 s, with one miss against none.
+
+**Left to try.** For a cold start, record the created objects' tags, so that no claim needs a read.
 
 **Tests.** `ManyOrphansTest.sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls`. What is left: `sixteenThousandSlotsOutlastTheLossOfSitesInABrownOut` in `KnownGapsTest`, expected to fail. It also kills most of the third site, so as to miss in most draws.
 

@@ -15,6 +15,8 @@ Each range is one draw for each of eight, or four, sizes. Draws of one size diff
 - A warden's 256 calls at once were mostly refused. The writer of the mark paces them (`CallPacer`), and the others hold back.
 - The retries of a burst are sent together, and counted as a run of failures, so the grace stood still for 3 s. On a slow bucket that does not throttle, attempts count as they end (`Attempts`).
 - Stand-ins took the roster from each other, and up to 267 listed at once. See [K20](K20-third-of-3000-boxes.md).
+- A stand-in did not know the mark for its own while its next write was on the way. It slowed its seals to a fifth, or went off duty, and in one trace nobody worked for 2 s and then 109 boxes did.
+  Over 20 draws with 1 to 400 survivors, the mean fell from 17.8 to 15.7 s and the worst from 26.8 to 20.0 s. Seven draws keep the 15 s. `StandInTest` shows it.
 
 **Why it stays open.** A lone survivor takes over after 7 s, and its grace ends at 10. Failures then give 600 seals three rounds, and the roster and each poll one more: 14 to 16 s.
 With 400 survivors, their beats and close polls take over half of the bucket. The seals meet throttles, which slow the grace, as they must if live boxes are to be spared.
@@ -26,6 +28,7 @@ With 400 survivors, their beats and close polls take over half of the bucket. Th
 | Count attempts as they end under a throttle too | 14 to 21 s at 400, but live boxes were sealed in a tight throttle, in 3 draws of 10. |
 | Others than the mark's writer wait 3 s | One member stayed until 17 s, when that writer went off duty. |
 | Count the read in the period of close polls | More throttling: up to 23 s at 400. |
+| Pace a warden from its first slow answer on | The same traces. |
 | Stretch leases while the mark names many | No gain at 400, and up to 27 s at 100. |
 
 **Left to try.** Overlap listings, since two that fail in a row hold up every seal. The form in which joins and moves overload the brown-out was not scripted.

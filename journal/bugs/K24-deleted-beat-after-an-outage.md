@@ -22,4 +22,6 @@ The member is still listed 27 s after the return. It is so without the new agent
 
 So trimming calls cannot keep the 27 s; only an earlier watch can. On a store that does not create, counting from the absence would gain 3 s. But it is less proof: a key that is put back, or a false 404, lets the box beat in between. It was not built.
 
+Eight later draws took 29.7 to 31.1 s. In one trace, 2 s of that were lost when the watch passed to a new warden through the mark, which can prove only what it says.
+
 **Test.** `aDeadMemberWhoseBeatWasDeletedLeavesSoonAfterAnOutage` in `KnownGapsTest`, expected to fail.

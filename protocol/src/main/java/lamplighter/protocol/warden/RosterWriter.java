@@ -40,6 +40,10 @@ final class RosterWriter {
     private boolean writing;
     private LocalTick batchEnds = LocalTick.LONG_AGO;
     private @Nullable ProgressMark written;
+
+    /** It stands while the next write is on its way, and a stand-in must not go off duty meanwhile. */
+    private @Nullable ProgressMark writtenBefore;
+
     private Roster known;
     private LocalTick epochSince;
     private LocalTick placedAt = LocalTick.LONG_AGO;
@@ -66,7 +70,8 @@ final class RosterWriter {
 
     /** Whether the roster's progress mark is this warden's own. */
     boolean wroteTheMark() {
-        return follower.mark().mark().equals(written);
+        ProgressMark mark = follower.mark().mark();
+        return mark.equals(written) || mark.equals(writtenBefore);
     }
 
     /**
@@ -127,6 +132,7 @@ final class RosterWriter {
 
     private void write(RosterHead next, Change change, Roster after) {
         writing = true;
+        writtenBefore = wroteTheMark() ? follower.mark().mark() : null;
         written = ProgressReport.of(table, after.members(), follower.mark(), context.now(), scanner.storeNow());
         RosterHead head = compactor.trimmed(next.marked(written), scanner.storeNow());
         follower.propose(head, scope.whileOpen((Boolean landed) -> {
