@@ -218,13 +218,7 @@ final class TombstoneCollector {
                     .filter(isServed)
                     .map(Place::new)
                     .collect(toSet());
-            // One row of each name stays, so that its next app comes to the slot that knows of the deletion.
-            var kept = rows.stream()
-                    .filter(row -> row.status() != Row.Status.DELETED)
-                    .map(Row::app)
-                    .collect(toCollection(HashSet::new));
             return rows.stream()
-                    .filter(row -> row.status() != Row.Status.DELETED || !kept.add(row.app()))
                     .filter(row -> !row.isLive()
                             && !row.isMoving()
                             && (row.status() == Row.Status.DELETED || served.contains(new Place(row))));
