@@ -74,8 +74,9 @@ def listens(port: int) -> bool:
     held = set()
     for pid in own_processes():
         try:
-            held |= {os.readlink(file.path) for file in os.scandir(f"/proc/{pid}/fd")}
-        except OSError:
+            thread = os.listdir(f"/proc/{pid}/task")[-1]  # The first may have ended, and then shows no files.
+            held |= {os.readlink(file.path) for file in os.scandir(f"/proc/{pid}/task/{thread}/fd")}
+        except (OSError, IndexError):
             continue  # It has exited or closed a file, and gets another look.
     for table in filter(os.path.exists, ("/proc/net/tcp", "/proc/net/tcp6")):
         with open(table) as rows:

@@ -8,6 +8,6 @@
 
 **Fix.** An app that cannot enter that folder starts in `/`. One that can keeps it, since its relative paths may depend on it.
 
-**Test.** `IsolationIT.appOfAnotherUserCanOpenItsOutputByNameAndUseItsWorkingFolder`.
+**Test.** `IsolationIT.appOfAnotherUserCanOpenItsOutputByNameAndStartsOutsideAClosedFolder`.
 
 **Cost.** One more `exec` for each wake under a root agent (not measured).

@@ -10,4 +10,4 @@
 
 **Test.** `GuardedAppsTest.startThatBringsTheFreezeForwardWaitsForABeatWithRoomWhichIsAskedForInAdvance`.
 
-**Cost.** A box whose last round is just full fails over 1.4 s later, or 2.1 s if that is its first. In a burst of wakes each round can wait for a beat.
+**Cost.** A box whose last round is just full fails over about 1.4 s later. In a burst of wakes each round can wait for a beat.

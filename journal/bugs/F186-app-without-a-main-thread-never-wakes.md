@@ -6,7 +6,7 @@
 
 **Cause.** The guard looked for the listening socket in `/proc/PID/fd`, which is empty from then on.
 
-**Fix.** For such a process it looks under the other threads.
+**Fix.** For such a process it looks under the other threads. A second test found the same mistake in the example driver.
 
 **Test.** `ListeningSocketTest.aProcessHoldsItsSocketThoughItsMainThreadHasEnded`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The guard makes the pipe itself, and lets every user write to it (`Pipe`). Only a process that has it, or may trace one that has, can name it.
 
-**Test.** `IsolationIT.appOfAnotherUserCanOpenItsOutputByNameAndUseItsWorkingFolder`. The case and its control pass.
+**Test.** `IsolationIT.appOfAnotherUserCanOpenItsOutputByNameAndStartsOutsideAClosedFolder`. The case and its control pass.
 
 **Cost.** None measured.

@@ -20,7 +20,7 @@
   In the same run the app stops 1.44 s into the 2 s, and 1.7 s before its next copy.
 - Found by reading: the agent, or the next guard, called the driver while the switch did, which is more at once than a driver has to be quick for. They wait for the switch's first pass.
 
-**Tests.** `LeftoversIT.andAlsoIfItsAppCanBeHeldByNoGroup`, `GuardedDriverTest.freezeBeginsEarlyEnoughForTheSwitchToTakeItOver`, `DriverIT.theAgentMakesNoCallWhileTheSwitchIsFreezing`,
+**Tests.** `LeftoversIT.andAlsoIfItsAppCanBeHeldByNoGroup`, `GuardedDriverTest.freezeBeginsEarlyEnoughForALateStartOrForTheSwitchToTakeItOver`, `DriverIT.theAgentMakesNoCallWhileTheSwitchIsFreezing`,
 `LeftoversIT.itIsKilledThoughAgentAndGuardDieTogether`, `IsolationIT.boxWhoseGuardCannotOutrankItsAppsStartsOnlyIfAskedTo`, `LeftoversIT.aProcessThatShedsItsMarkAsTheGuardDiesIsKilledByTheAgent` and `theAgentFreezesTheAppsAtALapseThoughItsGuardHasStalled`, `DriverIT.aGuardThatStallsAsTheLeaseEndsIsNotWaitedFor`.
 
 **Cost.** Such boxes need the capability, the shipped unit or the flag. A driver's box exits if its guard is silent for half a second just as the lease ends.

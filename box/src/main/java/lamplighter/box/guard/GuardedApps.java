@@ -151,6 +151,7 @@ final class GuardedApps implements Runner.Listener {
     /** Without a lease, it may be the app of a twin that has taken the box's name. */
     @Override
     public void foundLeftover() {
+        enforce(); // With no runs, no timer has been watching the lease.
         if (!frozen && leftoverHunts == 0 && whenAllGone == null) {
             killLeftovers();
         }

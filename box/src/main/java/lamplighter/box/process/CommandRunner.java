@@ -37,9 +37,9 @@ final class CommandRunner implements Runner {
     /** For a guard that ranks above its apps only for as long as it keeps lowering their sessions. */
     private static final Duration CLOSE_PATROL_GAP = Duration.ofSeconds(2);
 
-    /** The agent's working folder may be closed to the app's user, and many programs fail in such a one. */
+    /** The agent's working folder may be closed to the app's user, or lie below a closed one. So it is entered anew, by its path. */
     private static final List<String> IN_A_USABLE_FOLDER =
-            List.of("/bin/sh", "-c", "[ -x . ] || cd /; exec \"$@\"", "sh");
+            List.of("/bin/sh", "-c", "cd \"${PWD:-/}\" 2>/dev/null || cd /; exec \"$@\"", "sh");
 
     private final RunnerSettings settings;
     private final Scheduler scheduler;

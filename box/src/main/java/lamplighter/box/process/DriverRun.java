@@ -65,6 +65,7 @@ final class DriverRun {
 
     private boolean freezeFailed;
     private boolean freezeWasPrompt;
+    private boolean mayHaveAppeared;
     private boolean confirming;
     private boolean confirmed;
     private LocalTick mayAppearUntil = LocalTick.LONG_AGO;
@@ -123,6 +124,16 @@ final class DriverRun {
 
     void startWasCut() {
         mayAppearUntil = box.scheduler().now().plus(LATE_START);
+        box.scheduler().after(LATE_START, this::freezeLateStart);
+    }
+
+    /** The calls so far may have come before the app did, and neither a listing nor a kill is quick enough to wait for. */
+    private void freezeLateStart() {
+        mayHaveAppeared = true;
+        if (inFlight == Verb.KILL) {
+            abortCall.run();
+        }
+        box.calls().proceed();
     }
 
     void stop() {
@@ -172,7 +183,7 @@ final class DriverRun {
             return null;
         }
         if (box.calls().isFrozen() || wish == Wish.KILL) {
-            return !frozen ? Verb.FREEZE : wish == Wish.KILL && !confirming ? Verb.KILL : null;
+            return !frozen || mayHaveAppeared ? Verb.FREEZE : wish == Wish.KILL && !confirming ? Verb.KILL : null;
         }
         return confirming ? null : frozen ? Verb.THAW : wish == Wish.STOP ? Verb.STOP : null;
     }
@@ -182,6 +193,7 @@ final class DriverRun {
         switch (verb) {
             case START -> throw new IllegalArgumentException("a start is never due");
             case FREEZE -> {
+                mayHaveAppeared = false;
                 LocalTick limit = box.scheduler().now().plus(FreezeTiming.CALL_LIMIT);
                 box.driver()
                         .tell("freeze", environment, FreezeTiming.CALL_LIMIT, then(outcome -> froze(outcome, limit)));
@@ -191,7 +203,7 @@ final class DriverRun {
                 freezeWasPrompt = false;
                 box.driver().tell("thaw", environment, FreezeTiming.CALL_LIMIT, then(this::killIfFailed));
             }
-            case KILL -> box.driver().tell("kill", environment, KILL_TIMEOUT, then(_ -> confirm()));
+            case KILL -> abortCall = box.driver().tell("kill", environment, KILL_TIMEOUT, then(_ -> confirm()));
             case STOP ->
                 abortCall = box.driver()
                         .tell("stop", environment, box.settings().stopTimeout(), then(outcome -> {

@@ -22,11 +22,14 @@ public final class FreezeTiming {
     /** The most that a box can want of its lease for freezing, and still have witnesses. */
     public static final Duration WANTED_RIDING = Duration.ofMillis(7700);
 
+    /** A start that the freeze cuts may take this long to appear, and its own freeze comes after that. */
+    private static final int ROUNDS_OF_A_LATE_START = (int) DriverRun.LATE_START.dividedBy(CALL_LIMIT);
+
     private FreezeTiming() {}
 
     /** As {@link Runner#freezeTime}. One round more is for the dead man's switch to take over from a guard that stalls or dies. */
     public static Duration toFreeze(int runs) {
-        int rounds = Math.max(1, Math.ceilDiv(runs, ROUND)) + 1;
+        int rounds = Math.max(ROUNDS_OF_A_LATE_START, Math.ceilDiv(runs, ROUND)) + 1;
         return CALL_LIMIT.multipliedBy(rounds).minus(Lease.STOP_MARGIN);
     }
 }

@@ -65,10 +65,10 @@ class GuardedDriverTest {
     }
 
     @Test
-    void freezeBeginsEarlyEnoughForTheSwitchToTakeItOver() throws Exception {
+    void freezeBeginsEarlyEnoughForALateStartOrForTheSwitchToTakeItOver() throws Exception {
         wakeShop();
 
-        fixture.lease(ofMillis(1700));
+        fixture.lease(ofMillis(2700));
 
         assertThat(fixture.outlook.frozen()).isTrue();
     }
@@ -79,10 +79,10 @@ class GuardedDriverTest {
         fixture.lease(ofMillis(100));
         eventually("the guard asks for room to thaw", () -> {
             fixture.lease(ofMillis(100));
-            return fixture.outlook.wantedMillis() == 2750;
+            return fixture.outlook.wantedMillis() == 3750;
         });
 
-        fixture.lease(ofMillis(2700));
+        fixture.lease(ofMillis(3700));
         eventually("the freeze is due again", () -> fixture.outlook.frozen());
         assertThat(calls()).containsExactly("start shop", "freeze shop");
 
@@ -138,7 +138,53 @@ class GuardedDriverTest {
         eventually("it is gone", () -> fixture.gone.containsKey(1));
 
         assertThat(fixture.gone.get(1)).contains("lease lapsed");
-        assertThat(calls()).containsExactly("start shop", "freeze shop", "kill shop");
+        assertThat(calls()).startsWith("start shop", "freeze shop", "kill shop");
+    }
+
+    @Test
+    void thatAppIsFrozenAgainOnceItMayHaveAppearedThoughNeitherKillNorListReturns() throws Exception {
+        Files.createFile(folder.resolve("hang-start"));
+        fixture.start(1, "shop");
+        eventually("the start has begun", () -> calls().contains("start shop"));
+        before("list", "until [ -e go ]; do sleep 0.05; done");
+        before("kill", "[ -e go ] || { sleep 8; touch waited; exec sleep 600; }");
+
+        fixture.tell(guard -> guard.setLapsed(true));
+
+        eventually("it is frozen again", () -> Collections.frequency(calls(), "freeze shop") >= 2);
+        boolean waitedForTheKill = Files.exists(folder.resolve("waited"));
+        Files.createFile(folder.resolve("go"));
+        assertThat(waitedForTheKill).isFalse();
+    }
+
+    @Test
+    void guardWhoseLeaseEndedWhileItsAppsSleptLeavesATwinsAlone() throws Exception {
+        wakeShop();
+        fixture.tell(guard -> guard.kill(1));
+        eventually("it is gone", () -> fixture.gone.containsKey(1));
+        fixture.lease(ofMillis(3100));
+        Thread.sleep(500);
+
+        Path twins = Files.createFile(folder.resolve("running/blog"));
+        before("list", "echo >>listings");
+
+        eventually(
+                "it has looked a few times",
+                () -> Files.exists(folder.resolve("listings")) && Files.size(folder.resolve("listings")) >= 3);
+        assertThat(twins).exists();
+    }
+
+    @Test
+    void leftoverThatIsListedTwiceIsKilledOnce() throws Exception {
+        Files.createFile(folder.resolve("running/blog"));
+        before("list", "ls running");
+        fixture.tell(GuardedApps::killLeftovers);
+        wakeShop();
+
+        fixture.tell(guard -> guard.setLapsed(true));
+
+        eventually("it is frozen", () -> calls().contains("freeze shop"));
+        assertThat(calls()).containsOnlyOnce("freeze blog");
     }
 
     @Test

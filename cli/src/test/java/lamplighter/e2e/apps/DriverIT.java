@@ -375,7 +375,7 @@ class DriverIT {
         edge.served("shop.test");
         long app = pidOf("shop.test");
         try (var objects = cluster.storedObjects()) {
-            await().atMost(PATIENCE).until(() -> objects.text("beats/a").contains("\"leaseMillis\":3000,"));
+            await().atMost(PATIENCE).until(() -> objects.text("beats/a").contains("\"leaseMillis\":4000,"));
         }
 
         Daemon.signal("STOP", List.of(guardOf(box), cluster.store().process().toHandle()));

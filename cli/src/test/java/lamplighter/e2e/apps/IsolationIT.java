@@ -52,26 +52,29 @@ class IsolationIT {
         }
     }
 
-    @Test
-    void appOfAnotherUserCanOpenItsOutputByNameAndUseItsWorkingFolder() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {".", "open"})
+    void appOfAnotherUserCanOpenItsOutputByNameAndStartsOutsideAClosedFolder(String below) throws IOException {
         assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can separate apps");
         Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
         Path counter = Files.copy(Probe.EXAMPLE.resolve("counter.py"), dir.resolve("counter.py"));
         Path app = Files.writeString(
                 dir.resolve("app"),
-                "#!/bin/sh\necho \"I am $(id -u)\" >/dev/stdout && ls . && exec '" + counter + "'\n");
+                "#!/bin/sh\necho \"I am $(id -u) in $(pwd -P).\" >/dev/stdout && ls . && exec '" + counter + "'\n");
         for (Path program : List.of(app, counter)) {
             Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
         }
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("hosts", "add", "shop.test");
             Path closed = Files.createTempDirectory(dir, "roots-own");
-            Daemon box =
-                    cluster.boxUnder(List.of("env", "-C", closed.toString()), "a", "--app-command=" + app, Probe.PATH);
+            Files.setPosixFilePermissions(
+                    Files.createDirectory(closed.resolve("open")), PosixFilePermissions.fromString("rwxr-xr-x"));
+            Daemon box = cluster.boxUnder(
+                    List.of("env", "-C", closed.resolve(below).toString()), "a", "--app-command=" + app, Probe.PATH);
 
             cluster.edge("e").served("shop.test");
 
-            assertThat(box.log()).containsPattern("app shop.test: I am [1-9]");
+            assertThat(box.log()).containsPattern("app shop.test: I am [1-9][0-9]* in /[.]");
         }
     }
 

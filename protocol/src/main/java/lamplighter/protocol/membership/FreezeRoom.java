@@ -14,7 +14,7 @@ import lamplighter.protocol.time.Spans;
  */
 public record FreezeRoom(Timings timings, Duration wanted, Duration lead) {
     /** The fleet's timings allow for a freeze that begins this early. */
-    private static final Duration QUICK_FREEZE = Duration.ofMillis(100);
+    public static final Duration QUICK_FREEZE = Duration.ofMillis(100);
 
     /** A lease that the operator chose has room for one round of a driver's calls, and is lengthened for the rest. */
     private static final Duration FREEZE_IN_A_CHOSEN_LEASE = Duration.ofMillis(750);

@@ -20,8 +20,12 @@ final class OpenTerm {
     /** Counted in requests and not by the clock, so that a box does not blame its witnesses for its own stall. */
     private final Duration[] unanswered;
 
-    OpenTerm(WitnessTerm id) {
+    private final Duration limit;
+
+    /** @param beforeFreeze how much of the lease the apps run for */
+    OpenTerm(WitnessTerm id, Duration beforeFreeze) {
         this.id = id;
+        limit = Spans.times(beforeFreeze, SHARE_OF_LEASE_TO_GIVE_UP);
         answered = new LocalTick[id.edges().size()];
         unanswered = new Duration[answered.length];
         Arrays.fill(answered, LocalTick.LONG_AGO);
@@ -50,7 +54,6 @@ final class OpenTerm {
 
     /** The witnesses that have stopped answering. */
     List<String> lost() {
-        Duration limit = Spans.times(id.lease(), SHARE_OF_LEASE_TO_GIVE_UP);
         return IntStream.range(0, answered.length)
                 .filter(i -> unanswered[i].compareTo(limit) >= 0)
                 .mapToObj(id.edges()::get)

@@ -2,6 +2,7 @@ package lamplighter.protocol.witness;
 
 import java.time.Duration;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.membership.FreezeRoom;
 import lamplighter.protocol.membership.Lease;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
@@ -44,7 +45,17 @@ public final class ShortLease {
 
     Duration atLeast(Duration setting) {
         Duration least = Spans.min(Settings.LONGEST_WITNESS_LEASE, outlasting(Duration.ZERO));
-        return Spans.max(setting, Spans.max(needed, least));
+        Duration withRoom = Spans.min(Settings.LONGEST_WITNESS_LEASE, setting.plus(slowFreeze()));
+        return Spans.max(withRoom, Spans.max(needed, least));
+    }
+
+    /** How much of {@link #atLeast} is not for a slow freeze. The box must have acted on a silence by then. */
+    Duration beforeFreeze(Duration setting) {
+        return Spans.max(setting, atLeast(setting).minus(slowFreeze()));
+    }
+
+    private Duration slowFreeze() {
+        return Spans.max(Duration.ZERO, freezeTime.minus(FreezeRoom.QUICK_FREEZE));
     }
 
     /** False if the apps take longer to freeze than any short lease has room for. The box then does without witnesses. */

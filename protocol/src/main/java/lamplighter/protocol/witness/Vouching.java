@@ -240,7 +240,9 @@ public final class Vouching {
         if (!edges.isEmpty()
                 && (chosen == null
                         || !chosen.id.equals(new WitnessTerm(chosen.id.number(), edges, lease, settings.rideOut())))) {
-            candidate = new OpenTerm(new WitnessTerm(++counter, edges, lease, settings.rideOut()));
+            candidate = new OpenTerm(
+                    new WitnessTerm(++counter, edges, lease, settings.rideOut()),
+                    shortLease.beforeFreeze(settings.witnessLease()));
         }
     }
 

@@ -50,15 +50,32 @@ class SlowFreezeTest extends Incident {
         assertThat(count(Event.LAPSED)).isEqualTo(lapses);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2.75, 2.75", "5.25, 3.75", "6.65, 4.75"})
+    void aBoxThatLosesItsOnlyWitnessHasBeatenWithoutItBeforeAFreezeIsDue(double wanted, double lead) {
+        open(5, 1, 1, WITNESSED);
+        BoxMachine box = owner();
+        box.agent().apps().wantToFreeze(seconds(wanted), seconds(lead));
+        runFor(40);
+        assertThat(lifeOf(box).lastBeat().witnesses()).isNotNull();
+
+        edge().powerOff();
+
+        for (int step = 0; step < 500; step++) {
+            runFor(0.02);
+            assertThat(box.agent().box().gate().leaseLeft()).isGreaterThan(seconds(lead));
+        }
+    }
+
     /** The times are those of a driver's guard with 1, 2, 4, 7 and 11 rounds of apps. */
     @ParameterizedTest
-    @CsvSource({"0.75, 0.75", "1.75, 1.75", "3.85, 2.75", "6.65, 4.75", "10.85, 7.75", "16.45, 11.75"})
+    @CsvSource({"0.75, 0.75", "2.75, 2.75", "3.85, 2.75", "6.65, 4.75", "10.85, 7.75", "16.45, 11.75"})
     void noFreezeFallsDueInAnOutageOfFiveSeconds(double wanted, double lead) {
         assertThat(leastLeftInOutages(Settings.DEFAULT, 5, wanted, lead)).isGreaterThan(seconds(lead));
     }
 
     @ParameterizedTest
-    @CsvSource({"0.75, 0.75", "1.75, 1.75", "3.85, 2.75", "5.25, 3.75", "6.65, 4.75"})
+    @CsvSource({"0.75, 0.75", "2.75, 2.75", "3.85, 2.75", "5.25, 3.75", "6.65, 4.75"})
     void norInOneOfFourteenWithWitnesses(double wanted, double lead) {
         assertThat(leastLeftInOutages(WITNESSED, 14, wanted, lead)).isGreaterThan(seconds(lead));
     }
