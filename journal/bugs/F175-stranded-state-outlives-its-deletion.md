@@ -12,3 +12,5 @@ a new customer who asks for that app by name starts with the former one's count 
 **Test.** `MixedBackupTest.deletingAnAppRemovesStateThatWasFoundOutsideItsSlot`, which fails without the fix. The script that showed it on real processes passes, with its control, and is deleted.
 
 **Cost.** One row for each such slot, until the app is deleted.
+
+An independent test broke this fix beside 0.4.0 ([F213](F213-stray-row-misleads-0.4.0.md)), and with a lost head ([F215](F215-state-without-rows-is-not-named.md)).

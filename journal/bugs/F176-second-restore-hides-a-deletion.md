@@ -25,3 +25,5 @@ recovery than the catalog needs no new field, but a report that names every app 
 
 **Cost.** About 70 bytes in each binding after a recovery; one read of a binding for a new app, once there has been a collection; and one row for an app whose first hostname has returned. None was timed.
 A catalog from before a recovery vouches for no state in a slot that the recovery replaced. A box of 0.4.0 drops the new field, and its slots are then judged as before.
+
+An independent test found two more gaps: [F215](F215-state-without-rows-is-not-named.md) and [F216](F216-collection-drops-the-vouching-floor.md).

@@ -1,0 +1,13 @@
+# F213: the row for another slot misled 0.4.0
+
+**Found by** an independent test of the fix of [F175](F175-stranded-state-outlives-its-deletion.md). [F133](F133-mended-split-app-leaves-its-state.md) wrote the same row.
+
+**How it showed.** Beside a `-slot-0` row, 0.4.0's `apps delete` purged slot 0 and not the app's own, so the next customer started at 3. And an addition at an edge of 0.4.0 split the app, into a deleted customer's state.
+
+**Cause.** That release takes an app's slot from its first row. This one sorted first, and lay in the other slot.
+
+**Fix.** The row lies in the app's own slot, and only its name has the other (`Row.stateSlot`).
+
+**Test.** `MixedBackupTest.allRowsOfSuchAnAppNameItsOwnSlot`. Both scripts and their controls pass against 0.4.0.
+
+**Cost.** None. A deletion or a collection by 0.4.0 still leaves the state in the other slot.
