@@ -63,7 +63,8 @@ public final class RequestGate implements Handler {
         }
         Shares.Place place = places.take(app);
         if (place == null) {
-            turnAway(exchange, Answers.OVERLOADED);
+            // The places may be taken by requests that a move holds. The edge has room for more of those.
+            turnAway(exchange, apps.slotApps(tenure).isAwaitingQuiet() ? Refusal.MOVING.text() : Answers.OVERLOADED);
             return;
         }
         var request = new AdmittedRequest(exchange, gate.get(), tenure, held);

@@ -148,6 +148,10 @@ final class SlotApps {
         }
     }
 
+    boolean isAwaitingQuiet() {
+        return !waits.isEmpty();
+    }
+
     void cancelQuiet() {
         headStart.cancel();
         if (handover != null) {

@@ -53,6 +53,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     // Set before open().
     int maxAwake = 100;
     int maxStarts = 100;
+    int maxRequests = 1000;
     Duration startTimeout = LONG;
     Duration hangTimeout = LONG;
     Duration drainTimeout = LONG;
@@ -160,7 +161,7 @@ final class AppFixture implements Launcher, AutoCloseable {
                 traffic,
                 metrics);
         apps = new HostedApps(host, new AppTimeouts(LONG, LONG, drainTimeout, LONG), traffic, null, metrics);
-        port = Relay.toApps(group, Limits.BOX, new RequestGate(tenure::gate, apps, traffic, metrics, 1000))
+        port = Relay.toApps(group, Limits.BOX, new RequestGate(tenure::gate, apps, traffic, metrics, maxRequests))
                 .listen(loopback())
                 .getPort();
         return this;

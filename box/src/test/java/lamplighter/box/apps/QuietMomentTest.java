@@ -156,6 +156,18 @@ class QuietMomentTest {
     }
 
     @Test
+    void aRequestThatFindsNoPlaceDuringAMoveWaitsAtItsEdge() throws Exception {
+        fixture.maxRequests = 2;
+        var _ = fixture.open().send("GET", "chat", "/poll");
+        fixture.nextOpen();
+        assertThat(refusal(fixture.get("chat"))).isEqualTo("overloaded");
+
+        assertStillWaiting(awaitQuiet(true), ofMillis(100));
+
+        assertThat(refusal(fixture.get("chat"))).isEqualTo("moving");
+    }
+
+    @Test
     void aRestartWaitsForItsOwnRequestsAndTouchesNoNeighbour() throws Exception {
         var neighbours = fixture.open().send("GET", "blog", "/poll");
         var neighbourPolling = fixture.nextOpen();

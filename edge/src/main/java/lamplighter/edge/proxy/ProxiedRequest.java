@@ -65,6 +65,9 @@ final class ProxiedRequest extends RoutedRequest implements Observer, Scheduler 
         if (refusal != null && refusal != Refusal.OVERLOADED && refusal != Refusal.UNREACHABLE) {
             metrics.rerouted();
             refusedByBox(refusal);
+        } else if (refusal == Refusal.OVERLOADED && takesTurns()) {
+            metrics.rerouted();
+            shedByBox();
         } else if (reason.equals(Answers.CLOSING) || reason.equals(Answers.UNTRUSTED)) {
             unreachable(waiting, reason);
         } else {

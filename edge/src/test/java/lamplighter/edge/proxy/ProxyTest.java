@@ -268,6 +268,28 @@ class ProxyTest implements Routing {
         assertThat(reply.get(30, SECONDS).body()).isEqualTo("served");
     }
 
+    @ParameterizedTest
+    @CsvSource({"MOVING, 200", "BUCKET_AWAY, 503"})
+    void onlyRequestsThatAMoveHeldTakeTurnsAtAFullBox(Refusal heldFor, int status) throws Exception {
+        start();
+        var asked = new AtomicInteger();
+        Decision full = box("heir", 2, exchange -> {
+            if (asked.incrementAndGet() < 3) {
+                refuseAfter(0, exchange, "overloaded");
+            } else {
+                serve(exchange);
+            }
+        });
+        decision = new Decision.Hold(heldFor);
+        var reply = post();
+        releaseTo(full);
+
+        assertThat(reply.join().statusCode()).isEqualTo(status);
+
+        asked.set(0);
+        assertThat(post().join().statusCode()).as("one that comes just after").isEqualTo(status);
+    }
+
     private void releaseTo(Decision route) throws InterruptedException {
         Runnable wake = waiters.poll(30, SECONDS);
         assertThat(wake).as("it is held").isNotNull();

@@ -2,7 +2,9 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +40,16 @@ public final class HeldRequests {
     private static final int BOX_TIMES_FREE = 2;
     private static final int APP_TIMES_FREE_IN_OUTAGE = 16;
 
+    /** Time for a moved app to start, and to answer the requests that its box has taken in. */
+    private static final Duration CATCHING_UP = Duration.ofSeconds(10);
+
     private final int limit;
     private final Duration timeout;
     private final Map<String, Integer> byApp = new HashMap<>();
     private final Map<String, Integer> byBox = new HashMap<>();
+    /** By app, oldest first. */
+    private final LinkedHashMap<String, LocalTick> releasedAt = new LinkedHashMap<>();
+
     private int count;
     private int moving;
 
@@ -73,6 +81,17 @@ public final class HeldRequests {
 
     synchronized void release(Account account) {
         add(account, -1);
+    }
+
+    synchronized void releasedFromAMove(String app, LocalTick now) {
+        releasedAt.putLast(app, now);
+        while (releasedAt.firstEntry().getValue().plus(CATCHING_UP).isBefore(now)) {
+            releasedAt.pollFirstEntry();
+        }
+    }
+
+    synchronized boolean releasedLately(String app, LocalTick now) {
+        return now.isBefore(releasedAt.getOrDefault(app, LocalTick.LONG_AGO).plus(CATCHING_UP));
     }
 
     private void add(Account account, int change) {

@@ -43,6 +43,7 @@ public abstract class RoutedRequest {
     private Decision.@Nullable Forward tried;
     private LocalTick sentAt = LocalTick.LONG_AGO;
     private boolean knewOwner;
+    private boolean awaitedAMove;
     private Duration pause = FIRST_PAUSE;
     private @Nullable LocalTick waitingSince;
     /** Since when the route that was last tried has taken no connection, with no other reason to wait in between. */
@@ -102,7 +103,21 @@ public abstract class RoutedRequest {
         // long drain.
         leaveOutTimeAtTheBox(
                 Spans.max(HELD_AT_A_BOX, routing.silenceOf(requireNonNull(tried).owner())));
+        awaitedAMove |= refusal == Refusal.MOVING;
         routeAgain(refusal, held.timeout());
+    }
+
+    /** The box had no room for it. The requests that a planned move has held come together, so they go in turn. */
+    protected final void shedByBox() {
+        noteReply();
+        undeliveredSince = null;
+        routeAgain(Refusal.OVERLOADED, held.timeout());
+    }
+
+    /** Whether it has waited for a planned move, or has met the requests that did. */
+    protected final boolean takesTurns() {
+        return awaitedAMove
+                || held.releasedLately(requireNonNull(tried).app(), scheduler().now());
     }
 
     /** The box took no connection, or closed one before it read the request. */
@@ -160,6 +175,9 @@ public abstract class RoutedRequest {
                     knewOwner = true;
                     tried = route;
                     sentAt = scheduler().now();
+                    if (awaitedAMove) {
+                        held.releasedFromAMove(route.app(), sentAt);
+                    }
                     forward(route);
                 }
             }
@@ -215,6 +233,7 @@ public abstract class RoutedRequest {
             giveUp(reason);
             return;
         }
+        awaitedAMove |= reason == Refusal.MOVING;
         if (place == null) {
             HeldRequests.Account account = routing.account(hostname, reason);
             boolean charged =
