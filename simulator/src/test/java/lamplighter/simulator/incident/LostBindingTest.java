@@ -3,8 +3,10 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
+import java.util.List;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slot's object is lost while its owner runs, and has the only copy of the confirmed state. */
 class LostBindingTest extends Incident {
@@ -54,6 +57,25 @@ class LostBindingTest extends Incident {
 
         assertThat(count(Event.SLOT_DAMAGED)).isPositive();
         nothingIsLost();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/F219-lost-order-leaves-a-moved-name-dark.md",
+            withExceptions = KnownGapsTest.Gap.class)
+    void aHostnameThatHasJustMovedThereIsServed() {
+        complete(fleet.operator().add(List.of(new Assignment("moved.example", "later")), false));
+        runFor(10);
+        owner().uplink().delayRequests("get apps/", seconds(4), seconds(5));
+        complete(fleet.operator().add(List.of(new Assignment("moved.example", SHOP)), true));
+        fleet.store().table().lose(Binding.key(slot));
+        runFor(120);
+
+        assertThat(count(Event.SLOT_RESTORED)).isPositive();
+        if (history.binding(slot).generation()
+                <= history.catalog().row("moved.example").floor()) {
+            throw new KnownGapsTest.Gap("the slot rises above the hostname's floor");
+        }
     }
 
     @Test
