@@ -234,6 +234,11 @@ public final class AdmittedRequest implements Observer {
         return gate.mayReply(tenure);
     }
 
+    /** A frozen app sends nothing that could be held, so the time for its reply begins with the lapse. */
+    void awaitLease() {
+        held.add(this);
+    }
+
     void failForLapse() {
         fail(GATEWAY_TIMEOUT, "the box's lease lapsed");
     }

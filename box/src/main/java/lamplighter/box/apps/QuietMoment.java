@@ -29,8 +29,10 @@ final class QuietMoment {
     /** A request is long from this age, which is also the longest that quick requests are held at a time. */
     private static final Duration LONG = Duration.ofMillis(500);
 
-    /** An app that begins long requests on this many routes cannot be told apart by them, and is held whole. */
+    /** An app that begins long requests on this many routes may never repeat one, so those on an unknown route are held too. */
     private static final int MOST_NEW_ROUTES = 8;
+
+    private static final int MOST_QUICK_ROUTES = 1000;
 
     /** A route whose requests end this many times sooner than the oldest has lasted is not yet in the way. */
     private static final int MUCH_SHORTER = 4;
@@ -43,6 +45,7 @@ final class QuietMoment {
     private final LocalTick began;
     private final Map<Route, Duration> longestOn = new HashMap<>();
     private final Set<Route> seenToEnd = new HashSet<>();
+    private final Set<Route> seenQuick = new HashSet<>();
     private final Map<String, Integer> newRoutesOf = new HashMap<>();
     private List<AdmittedRequest> longOnes = List.of();
     private Duration oldest = Duration.ZERO;
@@ -88,14 +91,23 @@ final class QuietMoment {
     boolean holds(AdmittedRequest request) {
         if (!concerns.test(request.app())) {
             return false;
-        } else if (holdsAll || newRoutesOf.getOrDefault(request.app(), 0) >= MOST_NEW_ROUTES) {
+        } else if (holdsAll) {
             return true;
         }
         Route route = request.route();
         Duration longest = longestOn.get(route);
-        return longest != null
-                && !(seenToEnd.contains(route)
-                        && longest.multipliedBy(MUCH_SHORTER).compareTo(oldest) < 0);
+        if (longest == null) {
+            return newRoutesOf.getOrDefault(request.app(), 0) >= MOST_NEW_ROUTES && !seenQuick.contains(route);
+        }
+        return !(seenToEnd.contains(route) && longest.multipliedBy(MUCH_SHORTER).compareTo(oldest) < 0);
+    }
+
+    void noteEnded(AdmittedRequest request) {
+        if (request.hasReply()
+                && scheduler.now().isBefore(request.since().plus(LONG))
+                && seenQuick.size() < MOST_QUICK_ROUTES) {
+            seenQuick.add(request.route());
+        }
     }
 
     /** Each request gets the drain timeout from when the wait or the request began, and all of them twice that. An event stream gets it only from its own start. */

@@ -78,6 +78,7 @@ final class SlotApps {
         usage.add(request);
         request.whenEnded(() -> {
             usage.remove(request);
+            waits.forEach(wait -> wait.noteEnded(request));
             if (leaving && usage.requests.isEmpty()) {
                 usage.app.stop();
                 review();
@@ -202,6 +203,7 @@ final class SlotApps {
             inFlight(_ -> true).stream()
                     .filter(AdmittedRequest::isReopenedByClient)
                     .forEach(AdmittedRequest::failForLapse);
+            inFlight(_ -> true).stream().filter(AdmittedRequest::hasReachedApp).forEach(AdmittedRequest::awaitLease);
         }
     }
 

@@ -96,6 +96,18 @@ class OnDemandAppTest {
     }
 
     @Test
+    void aRequestThatAFrozenAppHasEndsWhenAHeldReplyWould() throws Exception {
+        var request = fixture.open().send("GET", "shop", "/poll");
+        fixture.nextOpen();
+
+        fixture.tenure.leaseRunning = false;
+        fixture.apps.freeze();
+
+        assertStillWaiting(request, ofSeconds(10));
+        assertThat(request.get().statusCode()).isEqualTo(504);
+    }
+
+    @Test
     void anAppThatEndsWhileIdleEarnsNoPauseWhateverItsStatus() throws Exception {
         fixture.open();
         for (int run = 1; run <= 8; run++) {

@@ -168,6 +168,24 @@ class QuietMomentTest {
     }
 
     @Test
+    void longRequestsOnManyPathsHoldUpNoPathThatIsKnownToBeQuick() throws Exception {
+        var _ = fixture.open().send("GET", "chat", "/poll");
+        fixture.nextOpen();
+        var _ = awaitQuiet(true);
+        Thread.sleep(1000);
+        for (int tries = 0; tries < 5; tries++) { // On a busy machine one may be slow.
+            fixture.get("chat").get();
+        }
+        for (char page = 'a'; page <= 'h'; page++) {
+            var _ = fixture.send("GET", "chat", "/poll/" + page);
+            fixture.nextOpen();
+        }
+        Thread.sleep(1500);
+
+        assertThat(fixture.get("chat").get(20, SECONDS).statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void aRestartWaitsForItsOwnRequestsAndTouchesNoNeighbour() throws Exception {
         var neighbours = fixture.open().send("GET", "blog", "/poll");
         var neighbourPolling = fixture.nextOpen();
