@@ -21,6 +21,7 @@ are claimed in turn, and the longest wait was 59, 60 and 67 s. With the default 
 
 **Tried, and removed.** The bucket is idle for 12 s before the standbys read, so f1c35e5 named them after one missed beat when a quarter of the fleet was overdue. They began 8 s sooner, but a third of the
 slots went to standbys that were dead too, and the reads held up the seals. Three of the test's five draws still took 60 s or more, and the loss of two sites took 43 to 51 s from the second, against 42 to 46 s, with one miss against none.
+Choosing the standbys only among boxes whose last beat was on time did no better: 59 to 65 s. Without either, the loss of just two sites kept the 60 s in six draws of six, and the test's case missed in four of five.
 
 **Left to try.** For a cold start, record the created objects' tags, so that no claim needs a read.
 

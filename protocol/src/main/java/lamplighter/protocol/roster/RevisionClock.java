@@ -55,6 +55,7 @@ public final class RevisionClock {
     private final Deque<SeenRevision> revisions = new ArrayDeque<>();
 
     private long floor;
+    private boolean newestCameLate;
 
     private @Nullable ClockReading lastReading;
 
@@ -71,13 +72,21 @@ public final class RevisionClock {
         lastReading = reading;
         long revision = head.revision();
         SeenRevision newest = revisions.peekFirst();
-        if (newest != null && revision == newest.revision()) {
+        boolean late = !now.isBefore(began.plus(StoreTime.GRAIN));
+        boolean same = newest != null && revision == newest.revision();
+        if (newest != null && same && newestCameLate && !late && !newest.isSteadyUntil(now, storeNow)) {
+            // That reply told an old time, and would never look steady. This one counts as the first sight instead.
+            revisions.removeFirst();
+            revisions.addFirst(new SeenRevision(revision, now, storeNow, began));
+            newestCameLate = false;
+        } else if (newest != null && same) {
             revisions.removeFirst();
             revisions.addFirst(new SeenRevision(revision, newest.seen(), newest.storeTime(), began));
         } else if (newest == null
                 || (revision > newest.revision()
                         && newest.seen().plus(LEAST_GAP).isBefore(now))) {
             revisions.addFirst(new SeenRevision(revision, now, storeNow, began));
+            newestCameLate = late;
             if (revisions.size() > KEPT) {
                 revisions.removeLast();
             }

@@ -66,6 +66,26 @@ class OutageTest extends Incident {
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(secondsToSeal);
     }
 
+    /** The store's time in a late reply looks like a step of its clock, so only a later read of that revision can date. */
+    @Test
+    void aSurvivorWhoseFirstReadWasSlowDatesTheLastBeatsByItsNext() {
+        open(8, 0, 8, lease(20));
+        runFor(60);
+        BoxMachine survivor = bystanders().getFirst();
+        List<IncarnationHistory> dead =
+                allBut(survivor).stream().map(this::lifeOf).toList();
+        fleet.boxes().forEach(Machine::powerOff);
+
+        survivor.uplink().delayReplies("get roster", seconds(4), seconds(8));
+        survivor.uplink().delayRequests("list ", FOR_GOOD, seconds(25));
+        survivor.start();
+        runFor(25);
+        survivor.uplink().cut(seconds(50));
+        runFor(50);
+
+        assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(10);
+    }
+
     /** A listing that it handles on waking is old, and must not make the beats that followed it look rolled back. */
     @ParameterizedTest
     @ValueSource(doubles = {5.5, 7.65})
