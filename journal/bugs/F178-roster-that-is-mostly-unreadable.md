@@ -21,7 +21,10 @@ A store that throttles writes too is left out, as before. It only delays a seal.
 **Weighed.** Counting this as an outage would stop all seals while it lasts, which is the mistake of [F165](F159-twelve-verdicts-keep-dead-boxes.md).
 
 **What is left.** A lapsed box that reads nothing for 54 s is still sealed, as in the last row. It has been dark for that long, and looks like a dead one, so this is what is left of [F55](F55-throttled-writes-seal-live-boxes.md) too.
-An edge whose own reads all fail for 15 s, while some box's succeed, turns unready until its next read, as its documents say.
+
+An edge whose own reads all fail for 15 s, while some box's succeed, takes the trouble for its own, and turns unready until its next read (open). That came in 36 of 40 runs with 30 boxes at 93%, and in one spell of three on real processes.
+It serves meanwhile. To know better it would need each box's share of failed reads, a new field in the word, which was not tried. Having such boxes withhold the age of their last read would also stop an edge that really is cut off from
+refusing on a stale catalog. `anEdgeStaysReadyWhileNearlyAllOfEveryonesReadsOfTheRosterFail` in `KnownGapsTest` is expected to fail.
 
 **Tests.** `norWhileAFewOfTheRostersDoAndEveryListing` and `anUnwellBoxThatDiesWhileMostReadsOfTheRosterFailIsSealedInTime` in `OneSidedOutageTest`.
 

@@ -151,6 +151,15 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/F178-roster-that-is-mostly-unreadable.md", withExceptions = Gap.class)
+    void anEdgeStaysReadyWhileNearlyAllOfEveryonesReadsOfTheRosterFail() {
+        open(30, 1);
+        fleet.store().refuse(Access.READ, "get roster", Failure.Kind.UNAVAILABLE, 0.93, FOR_GOOD);
+
+        demand(!within(600, () -> !edge().isReady()), "edges stay ready when the trouble is the bucket's");
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bugs/F56-throttling-ends-a-ride-out.md", withExceptions = Gap.class)
     void aBoxThatStallsAsWritesBeginToBeThrottledRidesOnAfterwards() {
         open(3, 1, 1, RIDING);
