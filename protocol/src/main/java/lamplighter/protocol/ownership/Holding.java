@@ -442,6 +442,7 @@ public final class Holding implements Tenure {
                 case ConditionalWrite.Landed landed -> {
                     context.report(
                             Event.SLOT_RESTORED, SlotReads.lossOf(slot(), found) + "; its owner has written it back");
+                    LostFloors.restore(context, slot());
                     ownership.reads().wrote(next);
                     adopt(next, landed.tag());
                 }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slot's object is lost while its owner runs, and has the only copy of the confirmed state. */
 class LostBindingTest extends Incident {
@@ -60,9 +59,6 @@ class LostBindingTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/F219-lost-order-leaves-a-moved-name-dark.md",
-            withExceptions = KnownGapsTest.Gap.class)
     void aHostnameThatHasJustMovedThereIsServed() {
         complete(fleet.operator().add(List.of(new Assignment("moved.example", "later")), false));
         runFor(10);
@@ -72,10 +68,8 @@ class LostBindingTest extends Incident {
         runFor(120);
 
         assertThat(count(Event.SLOT_RESTORED)).isPositive();
-        if (history.binding(slot).generation()
-                <= history.catalog().row("moved.example").floor()) {
-            throw new KnownGapsTest.Gap("the slot rises above the hostname's floor");
-        }
+        assertThat(history.binding(slot).generation())
+                .isGreaterThan(history.catalog().row("moved.example").floor());
     }
 
     @Test
