@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
@@ -10,10 +11,12 @@ import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.operator.status.SlotStatus;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -83,5 +86,19 @@ class KnownGapsTest {
         world.runFor(Duration.ofSeconds(25));
 
         Gap.unless(added.isDone());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F224-no-time-for-a-failing-app.md", withExceptions = Gap.class)
+    void hostsShowSaysSinceWhenAFailingAppIsDark() {
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a");
+        cluster.loads.put("a", List.of(new AppLoad("shop.example", 0, 1, 0, 0, "it does not start")));
+        world.runFor(Duration.ofSeconds(10));
+
+        SlotStatus status = cluster.explain("shop.example").slotStatus();
+
+        assertThat(status.troubleOf("shop.example")).isNotNull();
+        Gap.unless(status.since() != null);
     }
 }
