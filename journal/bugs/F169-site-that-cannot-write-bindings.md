@@ -11,7 +11,7 @@ Small forms were seed 1070705073 at 7570067, and seeds 1071544645, 1071660627, 1
 |---|---|
 | A box said nothing until a claim had hung for 15 s, so each box that only looked well cost 15 s. | It goes on probation after eight resend times, usually 4 s, if its beats land and no binding is throttled. That brings in standbys, and empties nobody. |
 | Emptying an unwell heir named a new heir and dropped the standby, so the chain began again. | The standby becomes the heir, as after a death. |
-| Standbys were drawn from the same site. | They come from pools with few boxes that are unwell or on probation. |
+| Standbys were drawn from the same site. | For an heir on probation, they come from pools with few such boxes. |
 | With every other box unwell, on probation or unreachable, no standby was named. In seed 1071544645 two boxes on probation could have claimed. | The slot of an unwell heir is opened to all, with the heir in the standby's place. The unfit try it after 5 s. A 0.4.0 box reads that as an ordinary open slot. |
 | A box tried only twice its share of open slots, which in a small fleet may leave some out. | It tries as many as a second of the spare rate allows, if that is more. |
 
@@ -29,6 +29,15 @@ caught it. Levelling does not count standbys' slots.
 | On a slow bucket, boxes leave open slots to the named standbys when more are opened at once than one box would try. | 36 to 48 s | 40 to 50 s |
 
 With 100 deaths it takes 44 to 53 s. Without the first step, the other two missed in two draws of four. Polling for a release every 15 s did not help, and was not committed.
+
+**Bugs that these fixes caused.** An independent test on real processes found the first three, and the simulator at 3,000 boxes the last. Each of the three has a test in `UnwritableBindingsTest`.
+
+| bug | fix |
+|---|---|
+| An unreachable owner whose release came late stood in for its own slots, and took them back from an unwell heir. | The heir's 5 s count from when a stand-in sees the slot unowned. An owner stands in only after its release. |
+| Two boxes with a failing health command barred their pool from standing by, so a dead box's slots piled on a small pool and bystanders were moved. | Only probation counts, only for the slots of heirs on probation, and only if the other pools have a third of the able boxes. |
+| A box that joined after a slot came to lack a standby never tried it. | It looks at all such slots when it joins. |
+| In [K20](K20-third-of-3000-boxes.md)'s case, 150 boxes whose retries waited for their turns went on probation, and the last orphan waited about 90 s. | Under a throttle, four copies of the write must have gone unanswered. No test holds this, since the run takes minutes. |
 
 **Tests.** In `UnwritableBindingsTest`: `orphansAreReboundThoughASiteCannotWriteBindings`, `aSiteIsReplacedWhileAnotherCannotWriteBindings`, `theOneBoxThatCanWriteBindingsTakesTheOrphansThoughItIsUnwell` and
 `anOrphanIsTakenAgainWhenTheBoxThatStoodInDies`.

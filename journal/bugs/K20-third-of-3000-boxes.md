@@ -10,6 +10,8 @@
 | Boxes that remember a crowd hold back | 275 | 62 | 70 |
 | And leases stretch while the mark names many; not kept, since it made [K23](K23-mass-death-in-an-outage.md) worse | 55 | 59 | 72 |
 
+Two later draws took 61 and 66 s to be known and 69 and 71 s to be rebound. With the stand-in's fix of [K23](K23-mass-death-in-an-outage.md), among other changes, the same two take 56 and 57 s, and 61 s from the deaths.
+
 **Cause.** The sum leaves out what takeovers cost. A box held back only if it had been throttled twice in a row in the last 5 s, and at this size most make one call in that time. Hundreds listed three pages each,
 which made the work later, and so brought more of them in.
 

@@ -1,6 +1,8 @@
 package lamplighter.protocol.budget;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.RequestPermits;
@@ -15,10 +17,13 @@ public final class Job {
     /** A write that takes longer is stuck, and must not hold up the lane. */
     private static final Duration LONGEST_UPLOAD = Duration.ofSeconds(5);
 
+    private static final int SENDS_KEPT = 8;
+
     final LocalTick since;
     final long number;
     final int requests;
     private final Lane lane;
+    private final Deque<LocalTick> latestSent = new ArrayDeque<>();
     private final Consumer<Job> work;
     private int paid = 1;
     private boolean underWay;
@@ -36,6 +41,11 @@ public final class Job {
     /** For the job's calls. */
     public Context context() {
         return lane.context().taking(new Permits());
+    }
+
+    /** How many of its latest few requests were sent from then on. */
+    public long sentSince(LocalTick then) {
+        return latestSent.stream().filter(at -> !at.isBefore(then)).count();
     }
 
     /** Requests are waiting for it, so it goes first. */
@@ -65,11 +75,18 @@ public final class Job {
     private final class Permits implements RequestPermits {
         @Override
         public void await(Runnable send) {
+            Runnable noted = () -> {
+                latestSent.add(lane.context().now());
+                if (latestSent.size() > SENDS_KEPT) {
+                    latestSent.remove();
+                }
+                send.run();
+            };
             if (paid > 0) {
                 paid--;
-                send.run();
+                noted.run();
             } else {
-                lane.await(send);
+                lane.await(noted);
             }
         }
 

@@ -49,6 +49,12 @@ final class Claim {
     /** A standby leaves a new slot to its first heir until it is this old. The rest of the deadline is for the standby. */
     private static final Duration FIRST_HEIRS_TIME = Deadlines.REBOUND.dividedBy(3);
 
+    /** A box that stands in leaves an orphan to its unwell heir for longer than that heir waits between reads. */
+    private static final Duration UNWELL_HEIRS_TIME = LONGEST_WAIT.plusSeconds(2);
+
+    /** Fewer may be bad luck, or have waited for their turns. */
+    private static final int COPIES_IN_VAIN = 4;
+
     private final OwnershipContext ownership;
     private final Context context;
     private final int slot;
@@ -57,6 +63,7 @@ final class Claim {
     private int requestsLeft;
     private @Nullable LocalTick callingSince;
     private @Nullable LocalTick writingSince;
+    private @Nullable Job writer;
     private @Nullable Owner blockedBy;
     private @Nullable Consumer<Job> writeOverEarlyRead;
     private Duration wait = FIRST_WAIT;
@@ -65,6 +72,7 @@ final class Claim {
     private boolean queuedAsStandby;
     private boolean wantedMeanwhile;
     private boolean leftToFirstHeir;
+    private boolean leftToUnwellHeir;
     private long claimed = -1;
 
     /** @param over is given the holding, or null if the claim was given up */
@@ -97,8 +105,13 @@ final class Claim {
         return callingSince != null && context.elapsed(callingSince, span);
     }
 
-    boolean isWritingFor(Duration span) {
-        return writingSince != null && context.elapsed(writingSince, span);
+    /** Whether it has been writing for that long, and several copies have met neither a verdict nor a throttle. */
+    boolean isWritingInVainFor(Duration span) {
+        return writingSince != null
+                && writer != null
+                && context.elapsed(writingSince, span)
+                && writer.sentSince(writingSince.orLater(context.bucketHealth().bindingThrottledAt()))
+                        >= COPIES_IN_VAIN;
     }
 
     void rosterChanged() {
@@ -203,7 +216,16 @@ final class Claim {
         } else if (owner == null
                 || owner.equals(ownership.self())
                 || ownership.roster().hasLeft(owner)) {
-            write(binding, found.tag(), found.now(), epoch, job);
+            if (!leftToUnwellHeir && ownership.roster().lacksStandby(slot) && !isHeir(ownership.self())) {
+                leftToUnwellHeir = true; // This box may be one that edges cannot reach.
+                callingSince = null;
+                blockedBy = null;
+                requestsLeft = 0;
+                retry = context.after(UNWELL_HEIRS_TIME, this::queue);
+                job.end();
+            } else {
+                write(binding, found.tag(), found.now(), epoch, job);
+            }
         } else if (!isHeir(ownership.self()) && !isNextAfter(owner)) {
             finish(null, job); // It was open to all, and is no orphan.
         } else {
@@ -221,6 +243,7 @@ final class Claim {
             order.purge().keySet().forEach(app -> ownership.apps().deleted(AppLife.of(app, next, head)));
         }
         writingSince = context.now();
+        writer = job;
         ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
             writingSince = null;
             switch (outcome) {
@@ -255,6 +278,7 @@ final class Claim {
                 isHeir(owner) ? job -> write(binding, tag, ownership.follower().storeNow(), epoch, job) : null;
         callingSince = null;
         tried = true;
+        leftToUnwellHeir = false;
         blockedBy = owner;
         ownership.preparation().expect(owner.box(), slot);
         ownership.follower().reach(owner.admitted(), () -> {});

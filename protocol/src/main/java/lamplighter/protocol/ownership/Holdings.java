@@ -99,7 +99,7 @@ public final class Holdings {
         this.host = host;
         reconciled = known;
         budget = new Budget(context, () -> follower.roster().timings(), host::leaseRunning);
-        openSlots = new OpenSlots(context, this::claimIfOpen);
+        openSlots = new OpenSlots(context, held::containsKey, this::claimIfOpen);
         reads = new SlotReads(context, follower, seen);
         commitConfirmer = new CommitConfirmer(budget.as(Priority.COMMIT), follower);
         preparation = new Preparation(context, follower, apps);
@@ -142,7 +142,7 @@ public final class Holdings {
         boolean throttled = health.throttling(context.now()) || health.throttledLately(context.now());
         boolean toBlame = context.elapsed(beatsSteadySince.orLater(health.bindingThrottledAt()), hanging)
                 && claims.values().stream()
-                        .anyMatch(claim -> throttled ? claim.isWritingFor(hanging) : claim.isCallingFor(hanging));
+                        .anyMatch(claim -> throttled ? claim.isWritingInVainFor(hanging) : claim.isCallingFor(hanging));
         // One late beat must not take it back, or standbys would hand their slots to a box that cannot claim them.
         claimHangs = toBlame
                 || (claimHangs && claims.values().stream().anyMatch(claim -> claim.isCallingFor(BucketHealth.OUTAGE)));
@@ -186,7 +186,7 @@ public final class Holdings {
         int requests = requestsFor(roster, moves, standbys.length);
         budget.fleetGiven(requests, 3 * roster.slots() + roster.members().size());
         reconciled = roster;
-        openSlots.follow(roster, moves, standbys);
+        openSlots.follow(roster, moves);
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
         held.values().forEach(this::review);
         claimMoved(roster, moves);
@@ -437,6 +437,7 @@ public final class Holdings {
         @Override
         public void over(Holding holding) {
             held.remove(holding.slot());
+            openSlots.released(holding.slot());
             claimIfDue(holding.slot(), Claim::queue);
             host.changed(holding.slot());
         }

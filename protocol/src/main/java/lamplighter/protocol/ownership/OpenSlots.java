@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.cluster.Deadlines;
@@ -22,10 +23,8 @@ final class OpenSlots {
     /** Edges tell the standby at once. The rest come later, and spread out, so that few race for a slot. */
     private static final Duration STANDBY_FIRST = Duration.ofSeconds(2);
 
-    /** An unwell heir may yet claim, and the box that picks its slot may be one that edges cannot reach. */
-    private static final Duration HEIR_FIRST = Duration.ofSeconds(5);
-
     private final Context context;
+    private final IntPredicate isHeld;
     private final IntConsumer tryToClaim;
     private final BitSet standingIn = new BitSet();
     private Roster known = Roster.EMPTY;
@@ -33,14 +32,15 @@ final class OpenSlots {
     private BitSet movedBefore = new BitSet();
     private LocalTick movedSince;
 
-    OpenSlots(Context context, IntConsumer tryToClaim) {
+    OpenSlots(Context context, IntPredicate isHeld, IntConsumer tryToClaim) {
+        this.isHeld = isHeld;
         this.context = context;
         this.tryToClaim = tryToClaim;
         movedSince = context.now();
     }
 
-    /** @param standbys the slots that have a new standby in this roster */
-    void follow(Roster roster, List<Roster.Move> moves, int[] standbys) {
+    void follow(Roster roster, List<Roster.Move> moves) {
+        int[] standbys = roster.standbysSince(known).toArray(); // All of them, for a box that has just joined.
         if (context.elapsed(movedSince, Deadlines.REBOUND)) {
             movedBefore = context.elapsed(movedSince, Deadlines.REBOUND.multipliedBy(3)) ? new BitSet() : moved;
             moved = new BitSet();
@@ -65,7 +65,7 @@ final class OpenSlots {
             // All boxes' reads would fill a slow bucket, and hold up the standbys that are named.
             open.removeIf(slot -> !roster.lacksStandby(slot));
         }
-        open.stream().limit(most).forEach(slot -> pick(slot, roster.lacksStandby(slot)));
+        open.stream().limit(most).forEach(this::pick);
     }
 
     /** Whether this box has picked a slot that lacks a standby, and acts as one. */
@@ -73,10 +73,18 @@ final class OpenSlots {
         return standingIn.get(slot) && roster.lacksStandby(slot);
     }
 
-    private void pick(int slot, boolean standIn) {
-        int heir = known.heirNumber(slot);
-        context.after(context.jitter(STANDBY_FIRST).plus(standIn ? HEIR_FIRST : Duration.ZERO), () -> {
-            if (standIn && known.heirNumber(slot) == heir) {
+    /** The box has given the slot up. It may have to stand in after all, if the heir does not claim. */
+    void released(int slot) {
+        standingIn.clear(slot);
+        if (known.lacksStandby(slot)) {
+            pick(slot);
+        }
+    }
+
+    private void pick(int slot) {
+        context.after(context.jitter(STANDBY_FIRST), () -> {
+            // An owner that is handing the slot over must not take this for a reason to keep it.
+            if (known.lacksStandby(slot) && !isHeld.test(slot)) {
                 standingIn.set(slot);
             }
             tryToClaim.accept(slot);

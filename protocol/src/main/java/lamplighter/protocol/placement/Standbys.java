@@ -2,12 +2,14 @@ package lamplighter.protocol.placement;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the box that is next in line for each slot of a silent heir, while that heir's lease runs out. The standby reads the
@@ -25,6 +27,8 @@ import lamplighter.protocol.roster.Roster;
 public final class Standbys {
     /** Of the spare rate, for the standbys to read the roster in. Beyond that, slots get none. */
     private static final double READERS_SECONDS = 0.3;
+
+    private static final double LEAST_ELSEWHERE = 1 / 3.0;
 
     private Standbys() {}
 
@@ -45,14 +49,10 @@ public final class Standbys {
         long room = roster.members().size() - silent.size() <= affordable
                 ? Long.MAX_VALUE
                 : (long) affordable - roster.standbysSince(Roster.EMPTY).count();
-        // A box that has no claim to make cannot know that its site has lost the bindings, and looks well.
-        List<Member> able = Fitness.outsidePoolsOf(
-                member -> member.state() == BoxState.PROBATION || member.state() == BoxState.UNWELL,
-                fitness.lastResort().stream()
-                        .filter(overdue.or(suspect).negate())
-                        .filter(member -> !fitness.leaving().contains(member.number()))
-                        .toList(),
-                roster.members());
+        List<Member> able = fitness.lastResort().stream()
+                .filter(overdue.or(suspect).negate())
+                .filter(member -> !fitness.leaving().contains(member.number()))
+                .toList();
         IntStream.Builder pairs = IntStream.builder();
         IntStream.Builder needy = IntStream.builder();
         for (int slot = 0; slot < roster.slots(); slot++) {
@@ -72,11 +72,34 @@ public final class Standbys {
                 needy.add(slot);
             }
         }
-        int[] placed = Placement.place(roster, able, needy.build().toArray());
+        int[] placed = place(roster, able, needy.build().toArray());
         for (int i = 0; i < placed.length; i += 2) {
             pairs.add(placed[i]).add(roster.standbyNumber(placed[i]) == 0 ? placed[i + 1] : -placed[i + 1]);
         }
         return pairs.build().toArray();
+    }
+
+    /**
+     * A box that has no claim to make cannot know that its site has lost the bindings, and looks well. So the slots of heirs
+     * on probation go to pools that have few such boxes, if those are a fair part of the fleet.
+     */
+    private static int[] place(Roster roster, List<Member> able, int[] slots) {
+        Predicate<@Nullable Member> onProbation = member -> member != null && member.state() == BoxState.PROBATION;
+        IntPredicate behind = slot -> onProbation.test(roster.heir(slot));
+        List<Member> elsewhere = Fitness.outsidePoolsOf(onProbation::test, able, roster.members());
+        if (elsewhere.size() == able.size() || elsewhere.size() < LEAST_ELSEWHERE * able.size()) {
+            return Placement.place(roster, able, slots);
+        }
+        return IntStream.concat(
+                        IntStream.of(Placement.place(
+                                roster,
+                                elsewhere,
+                                IntStream.of(slots).filter(behind).toArray())),
+                        IntStream.of(Placement.place(
+                                roster,
+                                able,
+                                IntStream.of(slots).filter(behind.negate()).toArray())))
+                .toArray();
     }
 
     private static boolean isLeftToUnwell(Roster roster, int slot, boolean standbyLeaves) {

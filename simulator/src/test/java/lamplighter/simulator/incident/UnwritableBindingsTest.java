@@ -142,6 +142,53 @@ class UnwritableBindingsTest extends Incident {
         assertThat(runUntilShopLeaves(standIn)).isLessThan(30);
     }
 
+    @Test
+    void aBoxThatJoinsLaterStandsInThoughItIsUnwell() {
+        open(4, 1);
+        BoxMachine dead = owner();
+        BoxMachine late = allBut(dead).getLast();
+        late.pause(seconds(55));
+        late.setHealthy(false);
+        allBut(late).forEach(UnwritableBindingsTest::losesItsWrites);
+        dead.powerOff();
+        runFor(55);
+
+        assertThat(runUntilShopLeaves(dead)).isLessThan(20);
+    }
+
+    @Test
+    void anUnreachableOwnerWhoseReleaseIsLateDoesNotTakeItsSlotBackFromAnUnwellHeir() {
+        open(2, 1);
+        BoxMachine unreachable = owner();
+        BoxMachine unwell = allBut(unreachable).getFirst();
+        unwell.setHealthy(false);
+        runFor(10);
+        unreachable.uplink().delayRequests("put apps/", seconds(8), FOR_GOOD);
+        unreachable.isolate(FOR_GOOD);
+        runUntil(() -> owner() == null);
+        unwell.uplink().cut(seconds(1));
+        long claimed = count(Event.CLAIMED);
+        runFor(30);
+
+        assertThat(owner()).isEqualTo(unwell);
+        assertThat(count(Event.CLAIM_LOST)).isZero();
+        assertThat(count(Event.CLAIMED)).isEqualTo(claimed + 1);
+    }
+
+    @Test
+    void unwellBoxesInTwoPoolsDoNotSendADeadBoxsSlotsToTheThird() {
+        open(15, 1, 300, Settings.DEFAULT);
+        pool(0).subList(0, 2).forEach(box -> box.setHealthy(false));
+        pool(1).subList(0, 2).forEach(box -> box.setHealthy(false));
+        runFor(60);
+        long released = count(Event.RELEASED);
+
+        pool(2).getFirst().powerOff();
+        runFor(40);
+
+        assertThat(count(Event.RELEASED)).isEqualTo(released);
+    }
+
     private boolean everySlotHasAnOwnerOutside(List<BoxMachine> dead) {
         return IntStream.range(0, history.roster().slots())
                 .mapToObj(history::owner)
