@@ -17,7 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.e2e.Cluster;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,7 +36,11 @@ class BrokenExchangesIT {
 
     private final AtomicInteger unanswered = new AtomicInteger();
     private final AtomicInteger streamsEnded = new AtomicInteger();
+
+    @AutoClose
     private ServerSocket edge;
+
+    @AutoClose
     private Terminator terminator;
 
     @Parameter
@@ -54,12 +58,6 @@ class BrokenExchangesIT {
         };
         await().atMost(Cluster.PATIENCE).until(() -> Files.exists(terminator.authority()));
         curl(terminator, SHOP, "--fail").orFail();
-    }
-
-    @AfterEach
-    void stop() throws IOException {
-        terminator.close();
-        edge.close();
     }
 
     @Test
