@@ -1,9 +1,10 @@
 package lamplighter.protocol.placement;
 
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
@@ -18,29 +19,48 @@ public final class ShutdownQueue {
 
     /** The numbers of the draining members whose turn has not come. */
     static Set<Integer> queued(Roster roster) {
-        List<Integer> draining = roster.members().stream()
+        List<Member> draining = roster.members().stream()
                 .filter(member -> member.state() == BoxState.DRAINING)
-                .map(Member::number)
                 .toList();
-        if (draining.size() <= mostAtOnce(roster)) {
+        if (!hasQueue(roster, draining)) {
             return Set.of();
         }
         int[] loads = Loads.byIndex(roster);
-        return draining.stream()
-                .sorted(Comparator.comparingInt(number -> loads[roster.indexOf(number)])) // The emptied count first.
-                .skip(mostAtOnce(roster))
-                .collect(Collectors.toSet());
+        var emptiedFirst = Comparator.<Member>comparingInt(member -> loads[roster.indexOf(member.number())]);
+        var queued = new HashSet<Integer>();
+        double most = weightAtOnce(roster);
+        double ahead = 0;
+        for (Member member : draining.stream().sorted(emptiedFirst).toList()) {
+            if (ahead >= most) {
+                queued.add(member.number());
+            }
+            ahead += member.profile().weight();
+        }
+        return queued;
     }
 
     /** Until the roster shows that this member drains, it may not show how many others do. */
     public static boolean mustWait(Roster roster, Member member) {
-        return mostAtOnce(roster) < roster.members().size()
+        return hasQueue(roster, roster.members())
                 && (member.state() != BoxState.DRAINING || queued(roster).contains(member.number()));
     }
 
-    /** The holders of as many slots as there are spare requests a second. A brown-out moves those in about 15 s. */
-    private static long mostAtOnce(Roster roster) {
+    /** Whether one of these members may have to wait, if they all drain. */
+    private static boolean hasQueue(Roster roster, List<Member> members) {
+        DoubleSummaryStatistics weights = weights(members);
+        return members.size() > 1 && weights.getSum() - weights.getMin() >= weightAtOnce(roster);
+    }
+
+    /**
+     * That of the holders of as many slots as there are spare requests a second. A brown-out moves those in about 15 s.
+     * Weights stand for slots, since the roster does not say what an emptied box has yet to release.
+     */
+    private static double weightAtOnce(Roster roster) {
         double share = roster.timings().spareRate() / Math.max(1, roster.slots());
-        return (long) Math.ceil(share * roster.members().size());
+        return share * weights(roster.members()).getSum();
+    }
+
+    private static DoubleSummaryStatistics weights(List<Member> members) {
+        return members.stream().mapToDouble(member -> member.profile().weight()).summaryStatistics();
     }
 }

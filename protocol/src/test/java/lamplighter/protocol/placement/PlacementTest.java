@@ -93,6 +93,21 @@ class PlacementTest {
     }
 
     @Test
+    void heavyBoxesThatAreStoppedTogetherTakeTurnsByTheirWeight() {
+        Roster roster = placed(16, 8192, number -> number <= 4 ? 12 : 1);
+        List<Member> heavy = roster.members().subList(0, 4);
+
+        Roster after = place(place(roster.next(stating(BoxState.DRAINING, heavy))));
+
+        assertThat(heavy)
+                .filteredOn(member -> load(after, member.number()) == 0)
+                .hasSize(2);
+        assertThat(after.members().subList(0, 4))
+                .filteredOn(member -> ShutdownQueue.mustWait(after, member))
+                .hasSize(2);
+    }
+
+    @Test
     void noMoreThanAFifthOfTheFleetIsEmptiedForSickness() {
         Roster roster = placed(20, 400);
 
