@@ -181,6 +181,25 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void norIsItsRemovalOrARepeatOfThatReportedAsDone() {
+        BoxMachine box = openRiding();
+        splitOff(box, seconds(100));
+        runUntilShopLeaves(box);
+
+        var removal = fleet.operator().remove(List.of(SHOP));
+        runFor(10);
+        var repeat = fleet.operator().remove(List.of(SHOP));
+        runFor(20);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(removal.isOver()).isFalse();
+        assertThat(repeat.isOver()).isFalse();
+
+        complete(removal);
+        complete(repeat);
+        assertThat(get()).isNotInstanceOf(Answer.Served.class);
+    }
+
+    @Test
     void aSlotWaitsForEveryUnconfirmedOwnerThatItHasHad() {
         BoxMachine first = openRiding();
         first.powerOff();

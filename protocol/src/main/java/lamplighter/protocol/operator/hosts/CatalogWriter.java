@@ -179,6 +179,11 @@ final class CatalogWriter {
         return raised.containsKey(slot);
     }
 
+    /** For an edit: whether the roster that was read beside its draft has an unconfirmed box. */
+    boolean sawUnconfirmedBox() {
+        return !session.rosters().roster().unconfirmed().isEmpty();
+    }
+
     /** A version of the catalog that has every edit answered so far. Any thread may ask. */
     long version() {
         return reached;

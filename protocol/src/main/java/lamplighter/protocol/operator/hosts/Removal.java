@@ -35,6 +35,7 @@ final class Removal {
 
     private @Nullable LargeMove unchecked;
     private boolean isChecked;
+    private boolean mayBeRidden;
 
     /**
      * @param movingWildcards their moves are finished first, so that a stream of removals cannot keep one from ending
@@ -60,6 +61,7 @@ final class Removal {
         return writer.edit(CatalogDraft.withWildcards(hostnames), progress, draft -> {
                     firstRead.fix(draft, hostnames);
                     refuseUnknown(hostnames);
+                    mayBeRidden = writer.sawUnconfirmedBox();
                     unchecked = isChecked ? null : largeMove(draft, hostnames);
                     return round(draft, unchecked == null ? hostnames : List.of());
                 })
@@ -67,9 +69,24 @@ final class Removal {
                     LargeMove large = unchecked;
                     isChecked = true;
                     return large == null
-                            ? carryOn(round).thenApply(_ -> taken.size())
+                            ? carryOn(round)
+                                    .thenCompose(_ -> awaitRiders(hostnames))
+                                    .thenApply(_ -> taken.size())
                             : Session.once(context, large::check).thenCompose(_ -> run(hostnames));
                 });
+    }
+
+    /** Tombstones count too, so that a repeat waits as well. */
+    private CompletableFuture<Void> awaitRiders(List<String> hostnames) {
+        return mayBeRidden
+                ? Riders.await(
+                        context,
+                        hostnames.stream()
+                                .flatMap(hostname -> firstRead.rowsOf(hostname).stream())
+                                .filter(row -> row.floor() != Row.NEVER_LIVE)
+                                .map(Row::slot)
+                                .toList())
+                : Futures.done();
     }
 
     /** Null unless the hostnames that fall to other apps' wildcards make one. */
