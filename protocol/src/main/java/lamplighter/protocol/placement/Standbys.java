@@ -1,5 +1,7 @@
 package lamplighter.protocol.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -9,7 +11,6 @@ import java.util.stream.IntStream;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Names the box that is next in line for each slot of a silent heir, while that heir's lease runs out. The standby reads the
@@ -84,9 +85,9 @@ public final class Standbys {
      * on probation go to pools that have few such boxes, if those are a fair part of the fleet.
      */
     private static int[] place(Roster roster, List<Member> able, int[] slots) {
-        Predicate<@Nullable Member> onProbation = member -> member != null && member.state() == BoxState.PROBATION;
-        IntPredicate behind = slot -> onProbation.test(roster.heir(slot));
-        List<Member> elsewhere = Fitness.outsidePoolsOf(onProbation::test, able, roster.members());
+        Predicate<Member> onProbation = member -> member.state() == BoxState.PROBATION;
+        IntPredicate behind = slot -> onProbation.test(requireNonNull(roster.heir(slot)));
+        List<Member> elsewhere = Fitness.outsidePoolsOf(onProbation, able, roster.members());
         if (elsewhere.size() == able.size() || elsewhere.size() < LEAST_ELSEWHERE * able.size()) {
             return Placement.place(roster, able, slots);
         }
