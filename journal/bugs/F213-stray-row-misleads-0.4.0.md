@@ -10,4 +10,7 @@
 
 **Test.** `MixedBackupTest.allRowsOfSuchAnAppNameItsOwnSlot`. Both scripts and their controls pass against 0.4.0.
 
-**Cost.** None. A deletion or a collection by 0.4.0 still leaves the state in the other slot.
+**Cost.** None.
+
+**What is open.** A deletion by 0.4.0 leaves the state in the other slot, and its collection drops the row. A later app of that name which comes to that slot then inherits the state; an independent test of this fix
+showed that. Left to try: an addition that gives a name a new slot could purge it there first. `aDeletionRemovesStrandedStateThoughAnOlderReleaseHasCollectedItsRow` in the protocol's `KnownGapsTest` is expected to fail.

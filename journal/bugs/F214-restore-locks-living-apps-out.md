@@ -18,3 +18,6 @@
 
 **Cost.** A machine renews an app's record in each new generation. If a restore loses both an app and its deletion, a machine that saw neither that deletion nor the successor gives the imported successor the same user
 in any slot, and not only in the same one. An imported app still gets a new user once a box of 0.4.0 has written the roster, or a collection has run, before it wakes on that machine.
+
+**This fix was broken** by an independent test. With the head and its copy lost, an import put a successor without state in another slot, and it got the deleted app's user, though the old slot knew of the deletion.
+Lost rows now count as a collection if any slot lists a deletion. In that case a living app without state that is imported into another slot gets a new user. `soIsOneThatComesBackInAnotherSlot` has this order too.

@@ -16,3 +16,6 @@ As in [F8](F8-restore-gives-deleted-state-to-new-customer.md), the app is named,
 **Tests.** In `MixedBackupTest`: `anAppThatWasDeletedAndCollectedDuringTheCopyIsNamed`, `thatStateIsNamedAgainWhenTheCatalogIsLost` and `andStaysOutsideTheAppIfItsPagesAreLeft`. Both scripts and their controls pass.
 
 **Cost.** One write for each slot with stranded state. After a loss of the whole catalog, an app whose name had been deleted before is named too.
+
+**An independent test of this fix** let the living app commit before the head was lost. With state in two slots and no row, `recover` took the lower slot, which was the stranded one. It takes the one in which
+the name was deleted longest ago, or never. `andTheAppKeepsWhatItHasCommittedSince` shows it.

@@ -17,6 +17,7 @@ import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.status.SlotStatus;
+import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -100,5 +101,31 @@ class KnownGapsTest {
 
         assertThat(status.troubleOf("shop.example")).isNotNull();
         Gap.unless(status.since() != null);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F213-stray-row-misleads-0.4.0.md", withExceptions = Gap.class)
+    void aDeletionRemovesStrandedStateThoughAnOlderReleaseHasCollectedItsRow() {
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a");
+        cluster.commit("shop.example", "former");
+        byte[] binding = world.body(Binding.key(0));
+        world.await(cluster.changes.deleteApp("shop.example"));
+        world.await(cluster.changes.collect(0, Progress.NONE));
+        cluster.add("shop.example", null);
+        world.store(Binding.key(0), binding);
+        cluster.recover();
+        cluster.settle();
+        String head = new String(world.body(CatalogHead.KEY), UTF_8);
+        String collected = head.replaceFirst(",\"-slot-0 [^\"]*\"", "");
+        assertThat(collected).isNotEqualTo(head);
+        world.store(CatalogHead.KEY, collected.getBytes(UTF_8));
+
+        world.await(cluster.changes.deleteApp("shop.example"));
+
+        Gap.unless(Binding.decode(0, world.body(Binding.key(0)))
+                .orElseThrow()
+                .states()
+                .isEmpty());
     }
 }

@@ -50,7 +50,14 @@ class AppLifeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"collect add", "recover collect add", "collect recover add", "collect add recover"})
+    @ValueSource(
+            strings = {
+                "collect add",
+                "recover collect add",
+                "collect recover add",
+                "collect add recover",
+                "add lose recover add"
+            })
     void soIsOneThatComesBackInAnotherSlot(String steps) {
         TestCluster cluster = clusterWithShop(4);
         AppLife first = shop(cluster);
@@ -60,6 +67,7 @@ class AppLifeTest {
             switch (step) {
                 case "collect" -> cluster.world.await(cluster.changes.collect(0, Progress.NONE));
                 case "add" -> cluster.add(SHOP, SHOP);
+                case "lose" -> cluster.world.keys("catalog/").forEach(cluster.world::erase);
                 default -> cluster.recover();
             }
             cluster.world.runFor(Duration.ofSeconds(30));

@@ -183,6 +183,10 @@ final class DamagedCatalog {
                 + " that are back. An app with no hostname and no committed state may be forgotten");
     }
 
+    boolean isWhole() {
+        return head != null && !lacksRows();
+    }
+
     /** Each family of pages has every row. */
     private boolean lacksRows() {
         return unreadable.values().stream().anyMatch(PageRef::isBySlot)

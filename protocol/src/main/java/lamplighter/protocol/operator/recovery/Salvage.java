@@ -209,6 +209,10 @@ final class Salvage {
                 List.of(),
                 0);
         var revision = new Revision(empty, rows, List.of(), totals, context.uniqueId(), false);
+        // Losing a deleted app's rows lets its name change slots, as collecting them does.
+        long collected = !catalog.isWhole() && state.knowsOfDeletions()
+                ? floor
+                : GenerationFloor.reachedAmong(rows).generation();
         var commit = new Commit(session, progress);
         // The slots and this head were read under our halt, or else a rival has finished and they may not match.
         return halt.confirm()
@@ -225,12 +229,7 @@ final class Salvage {
                                 .save(revision.head())
                                 .thenCompose(_ -> new SparePages(session).save(revision.head(), commit.slotPages()))
                                 .thenCompose(_ -> new PageSweeper(context).sweepSoon())
-                                .thenApply(_ -> new Repair(
-                                        floor,
-                                        now,
-                                        slots,
-                                        totals.hostnames(),
-                                        GenerationFloor.reachedAmong(rows).generation()))
+                                .thenApply(_ -> new Repair(floor, now, slots, totals.hostnames(), collected))
                         : DamagedCatalog.read(session, progress)
                                 .thenCompose(newer -> rebuildCatalog(newer, slots, now)));
     }

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -52,9 +54,18 @@ final class SurvivingState {
                         app -> states.computeIfAbsent(app, _ -> new TreeMap<>()).put(binding.slot(), reached));
     }
 
+    /** Of several slots, an earlier recovery has listed the app as deleted in all but its own. */
     int slotOf(String app, int otherwise) {
         SortedMap<Integer, LongUnaryOperator> slots = states.get(app);
-        return slots == null || slots.containsKey(otherwise) ? otherwise : slots.firstKey();
+        return slots == null || slots.containsKey(otherwise)
+                ? otherwise
+                : Collections.min(
+                        slots.keySet(),
+                        Comparator.comparingLong(slot -> deletions.getOrDefault(new Place(app, slot), -1L)));
+    }
+
+    boolean knowsOfDeletions() {
+        return !deletions.isEmpty();
     }
 
     /** A row for each slot in which an app has state. */
@@ -74,7 +85,7 @@ final class SurvivingState {
         var stranded = new TreeMap<Integer, List<String>>();
         GenerationFloor collected = GenerationFloor.reachedAmong(rows);
         states.forEach((app, slots) -> {
-            List<Row> own = byApp.computeIfAbsent(app, _ -> List.of(standIn(app, slots.firstKey(), collected)));
+            List<Row> own = byApp.computeIfAbsent(app, _ -> List.of(standIn(app, slotOf(app, -1), collected)));
             int slot = own.getFirst().slot();
             LongUnaryOperator reached = slots.get(slot);
             if (reached != null && !belongTo(reached, own)) {

@@ -230,6 +230,18 @@ class MixedBackupTest {
     }
 
     @Test
+    void andTheAppKeepsWhatItHasCommittedSince() {
+        strandTheFirstCustomersState();
+        cluster.commit(SHOP, "the second customer's");
+        world.keys("catalog/").forEach(world::erase);
+        cluster.recover();
+
+        cluster.add(SHOP, SHOP);
+
+        assertThat(cluster.state(SHOP)).isEqualTo("the second customer's");
+    }
+
+    @Test
     void andStaysOutsideTheAppIfItsPagesAreLeft() {
         cluster.add(TestCluster.numbered("old", 3000));
         strandTheFirstCustomersState();
