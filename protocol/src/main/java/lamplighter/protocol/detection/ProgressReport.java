@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.ProgressMark;
@@ -29,6 +30,9 @@ public final class ProgressReport {
                 watch = observed.displacement;
                 due = watch.watchEnds(Timings.LONGEST_LEASE);
             } else if (watch == null || observed.hasNews(member, now)) {
+                // Only the body shows that a member is displaced, and its watch must outlive a mark written before the
+                // read.
+                watch = watch == null ? null : displacementIn(before, member).orElse(watch);
                 due = LocalTick.LONG_AGO;
             } else if (observed.renewedAt.equals(LocalTick.LONG_AGO)
                     || table.nextDue(observed).plus(Timings.BEAT_SLACK).isBefore(now)) {
@@ -48,5 +52,15 @@ public final class ProgressReport {
         named.sort(Comparator.comparingLong(ProgressMark.Silent::dueMillis));
         return new ProgressMark(
                 storeNow, List.copyOf(named.subList(0, Math.min(ProgressMark.MOST_NAMED, named.size()))));
+    }
+
+    private static Optional<BeatAge> displacementIn(ProgressMark.Seen seen, Member member) {
+        for (ProgressMark.Silent silent : seen.mark().silent()) {
+            ProgressMark.Watch watch = silent.watch();
+            if (watch != null && watch.tag().equals(member.incarnation())) {
+                return Optional.of(BeatAge.handedOn(watch, seen));
+            }
+        }
+        return Optional.empty();
     }
 }

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Hashes;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Observer;
@@ -51,6 +53,24 @@ class StandInTest extends Incident {
         runFor(62);
 
         assertThat(last.agent().wouldServe()).hasSize(8192);
+    }
+
+    @Test
+    void itsFirstMarkKeepsTheWatchOfAMemberWhoseNameWasTaken() {
+        open(8, 0);
+        BoxMachine box = bystanders().getFirst();
+        IncarnationHistory life = lifeOf(box);
+        box.powerOff();
+        allBut(box).forEach(other -> other.uplink().cut(seconds(1.5)));
+        fleet.store().table().lose(Beat.key(box.name()));
+        box.start();
+        runFor(15);
+        assertThat(count(Event.BARRED_UNREADABLE)).isZero();
+        assertThat(isMember(life)).isTrue();
+
+        allBut(bystanders().getLast()).forEach(Machine::powerOff);
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
     }
 
     private BoxMachine lastInRank() {
