@@ -10,4 +10,6 @@
 
 **Test.** `GuardedAppsTest.startThatBringsTheFreezeForwardWaitsForABeatWithRoomWhichIsAskedForInAdvance`.
 
+**Seen to fail** in an independent review. With the wait for room taken out, the second app started at once. With room asked for only the apps that there are, the first had to wait for a beat.
+
 **Cost.** A box whose last round is just full fails over about 1.4 s later. In a burst of wakes each round can wait for a beat.

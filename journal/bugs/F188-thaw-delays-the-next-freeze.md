@@ -9,4 +9,6 @@ With `lease=2s`, and with `witness-lease=1s`, every request was answered within 
 
 **Test.** `GuardedDriverTest.noThawBeginsThatTheNextFreezeWouldHaveToWaitFor`.
 
+**Seen to fail** in an independent review. With the rule taken out, the driver was told to thaw 0.95 s before the freeze was due. With the extra second not asked for, the test fails waiting for that request.
+
 **Cost.** With a short lease, a thaw can wait for another beat.

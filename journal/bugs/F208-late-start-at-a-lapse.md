@@ -13,4 +13,6 @@ Cutting starts before the freeze is due would have cost no lease, but a short le
 
 **Tests.** `GuardedDriverTest.thatAppIsFrozenAgainOnceItMayHaveAppearedThoughNeitherKillNorListReturns` and `freezeBeginsEarlyEnoughForALateStartOrForTheSwitchToTakeItOver`.
 
+**Seen to fail** in an independent review. With no second freeze after 2 s, and also with the `kill` left to run, the app was frozen again only after the hung `kill` had run for 8 s. With 2 s of the lease for freezing, no freeze had begun 2.7 s before its end.
+
 **Cost.** With under a round of apps, a driver's box fails over one second later still, and its least short lease is 3.75 s.

@@ -10,4 +10,6 @@
 
 **Test.** `IsolationIT.appOfAnotherUserCanOpenItsOutputByNameAndStartsOutsideAClosedFolder`.
 
+**Seen to fail** in an independent review. With the old check of the last folder alone, the app started in the open folder inside the closed one.
+
 **Cost.** An app that used relative paths below a closed folder needs that opened.

@@ -10,4 +10,6 @@
 
 **Test.** `GuardedDriverTest.guardWhoseLeaseEndedWhileItsAppsSleptLeavesATwinsAlone`.
 
+**Seen to fail** in an independent review. Without the look at the clock, the twin's app was killed.
+
 **Cost.** None.

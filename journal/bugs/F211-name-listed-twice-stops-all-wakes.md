@@ -8,4 +8,6 @@
 
 **Test.** `GuardedDriverTest.leftoverThatIsListedTwiceIsKilledOnce`.
 
+**Seen to fail** in an independent review. With a run for each line, the leftover was frozen a second time, after its kill. The test sees that extra run, and not the wakes that it went on to stop.
+
 **Cost.** None.

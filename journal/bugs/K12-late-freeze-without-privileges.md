@@ -23,6 +23,9 @@
 **Tests.** `LeftoversIT.andAlsoIfItsAppCanBeHeldByNoGroup`, `GuardedDriverTest.freezeBeginsEarlyEnoughForALateStartOrForTheSwitchToTakeItOver`, `DriverIT.theAgentMakesNoCallWhileTheSwitchIsFreezing`,
 `LeftoversIT.itIsKilledThoughAgentAndGuardDieTogether`, `IsolationIT.boxWhoseGuardCannotOutrankItsAppsStartsOnlyIfAskedTo`, `LeftoversIT.aProcessThatShedsItsMarkAsTheGuardDiesIsKilledByTheAgent` and `theAgentFreezesTheAppsAtALapseThoughItsGuardHasStalled`, `DriverIT.aGuardThatStallsAsTheLeaseEndsIsNotWaitedFor`.
 
+**Seen to fail** in an independent review. With the switch's second taken out of the lease, no freeze had begun 2.7 s before the lease's end, and the `GuardedDriverTest` above failed.
+The outside script's limit went from 1.1 s to 2.1 s after the freeze is due. That is no easier: the freeze is due 2 s earlier since [F208](F208-late-start-at-a-lapse.md), so the limit is 1 s earlier in the lease. One run gave 1.33 s, and 0.82 s with no stall.
+
 **Cost.** Such boxes need the capability, the shipped unit or the flag. A driver's box exits if its guard is silent for half a second just as the lease ends.
 With under a round of apps it fails over a second later, and its least short lease is 2.5 s for 1.25 s. Its agent pings eight times a second. When its guard dies, its seal comes a pass of freezes later. The filter's cost to apps was not measured.
 
