@@ -1,6 +1,7 @@
 package lamplighter.simulator.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -88,7 +89,11 @@ public final class TrueCatalog {
         CatalogHead head =
                 Json.decode(bodyOf(CatalogHead.KEY), CatalogHead.class).orElseThrow();
         List<Row> changed = rowsSince(version, head);
-        changed.forEach(row -> takeIn(row, head.recovered()));
+        Set<String> outlivedRecovery = changed.stream()
+                .filter(row -> row.version() == head.recovered() && row.status() != Row.Status.DELETED)
+                .map(Row::app)
+                .collect(toSet());
+        changed.forEach(row -> takeIn(row, row.version() == head.recovered() && outlivedRecovery.contains(row.app())));
         version = head.version();
         return changed;
     }
@@ -109,9 +114,9 @@ public final class TrueCatalog {
                 .body();
     }
 
-    /** A recovery marks the rows that an interrupted deletion left, but the state went long before. */
-    private void takeIn(Row row, long recovered) {
-        if (row.version() > version && becomesDeleted(row) && row.version() != recovered) {
+    /** @param nameIsReused a recovery marks the rows that an interrupted deletion left, which deletes nothing of the name's next app */
+    private void takeIn(Row row, boolean nameIsReused) {
+        if (row.version() > version && becomesDeleted(row) && !nameIsReused) {
             deletions.put(row.app(), new Deletion(row.version(), fleet.nextCount()));
         }
         Row known = rows.get(row.hostname());

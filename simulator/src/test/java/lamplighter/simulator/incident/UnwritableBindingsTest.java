@@ -93,7 +93,9 @@ class UnwritableBindingsTest extends Incident {
         runUntil(() -> count(Event.CLAIMED) > 8192L * percent / 100);
         pool(1).forEach(UnwritableBindingsTest::losesItsWrites);
 
-        assertThat(runUntil(() -> everySlotHasAnOwnerOutside(List.of()))).isLessThan(50);
+        double took = runUntil(() -> everySlotHasAnOwnerOutside(List.of()));
+        assertThat(took).isLessThan(50);
+        runFor(70 - took); // The checkers go on watching, past the deadline.
     }
 
     @ParameterizedTest
