@@ -102,9 +102,11 @@ final class SlotApps {
      * count the time for which they are kept here.
      */
     private Duration longestHold() {
-        return timeouts.drain().compareTo(AppTimeouts.DEFAULT.drain()) > 0
-                ? HOLD_IN_A_LONG_DRAIN
-                : RoutedRequest.HELD_AT_A_BOX;
+        return drainsLong() ? HOLD_IN_A_LONG_DRAIN : RoutedRequest.HELD_AT_A_BOX;
+    }
+
+    private boolean drainsLong() {
+        return timeouts.drain().compareTo(AppTimeouts.DEFAULT.drain()) > 0;
     }
 
     /** Puts idle apps to sleep, forgets those that have long been, and reports on the rest. */
@@ -216,7 +218,11 @@ final class SlotApps {
         for (AdmittedRequest request : List.copyOf(held)) {
             AppUsage usage = apps.get(request.app());
             if (usage != null && !isHeld(request) && held.remove(request)) {
-                usage.app.serve(request);
+                if (drainsLong()) {
+                    request.turnAway(Refusal.MOVING); // Or its edge would count the wait as the app's time to reply.
+                } else {
+                    usage.app.serve(request);
+                }
             }
         }
     }

@@ -156,6 +156,22 @@ class QuietMomentTest {
     }
 
     @Test
+    void whatWaitedOutSuchADrainGoesBackSoThatItsEdgeAwaitsTheReplyAnew() throws Exception {
+        fixture.drainTimeout = ofSeconds(35);
+        var _ = fixture.open().send("GET", "shop", "/poll");
+        var polling = fixture.nextOpen();
+        fixture.apps.restart(fixture.tenure, "shop", () -> {});
+        Thread.sleep(1000);
+        var nextPoll = fixture.send("GET", "shop", "/poll");
+        assertStillWaiting(nextPoll, ofSeconds(1));
+
+        finish(polling, "old code");
+
+        assertThat(nextPoll).succeedsWithin(ofSeconds(10));
+        assertThat(refusal(nextPoll)).isEqualTo("moving");
+    }
+
+    @Test
     void aRequestThatFindsNoPlaceDuringAMoveWaitsAtItsEdge() throws Exception {
         fixture.maxRequests = 2;
         var _ = fixture.open().send("GET", "chat", "/poll");
