@@ -56,7 +56,7 @@ writing their tests a fourth. Each sealed a box that still served (`BeatWentBack
 - A twin's read stumbled, which restarts its watch.
 - A lookout had seen the newer version, and its first sweep as a warden saw the older.
 
-**A first fix that review rejected** only carried the guard from each watch to the next. A reviewer's probes found three faults:
+**A first fix that review rejected** only carried the guard from each watch to the next. That review's probes found three faults:
 
 | probe | result |
 |---|---|

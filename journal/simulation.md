@@ -61,7 +61,7 @@ number is now bounded by the requests at stake. And holding a new agent to the 1
 
 Three failures were put down to errors of `CommitsKept`, and two were: it took the end of a move for a second deletion, and expected a deleted
 app's state in the name's new slot. The third was real. A dead owner had committed under an order to purge, and the checker was taught to excuse
-that (8f71269). A reviewer added the app again in between, and lost a confirmed commit. The excuse is gone, and such a commit is refused (063730a).
+that (8f71269). An independent review added the app again in between, and lost a confirmed commit. The excuse is gone, and such a commit is refused (063730a).
 
 The reference seeds that ran for over 15 minutes were lone survivors, and no livelock: `OneServer` scanned all 16,384 slots after each step.
 It now skips the steps that only served a read.

@@ -40,11 +40,11 @@ Seeds 12,000,001 to 12,015,000 had no failure. Another 20,000 ran with `If-Match
 kinds of fault. None failed `CommitsKept`. Three failed other checkers:
 
 - Twice, an emptied disk was replaced by a current copy before the store came back. No box could see damage, but `DamageStopsServing` expected them to stop.
-  A reviewer judged the checker wrong. It now forgives a repair made within the same outage.
+  An independent review judged the checker wrong. It now forgives a repair made within the same outage.
 - Once, `OnlySealedLeave` saw a sealed joiner return. It had slept through its admission, its seal and the loss with its clock stopped, and held nothing.
   We took this for a strict checker too, but rule 5 forbids it. A joiner now ends when the floor rises.
 
-The reviewer also showed that the new allowance hid a lost commit, by planting a `recover` that leaves a used slot unopened. It now covers
+That review also showed that the new allowance hid a lost commit, by planting a `recover` that leaves a used slot unopened. It now covers
 only a binding that a late write made again.
 
 ## The stamp was not enough

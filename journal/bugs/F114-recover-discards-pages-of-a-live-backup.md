@@ -16,7 +16,7 @@ With a head, `recover` also read only the pages that it named. With only the spa
 1. Each slot page is copied to a fixed key, `catalog/spare/NUMBER`, once a head names it (`SparePages`). A fixed key is in every listing, and sorts after the head, so a copy has a version that is at least as new as its head's.
    That holds however long the copy takes. The key is made, empty, as soon as the log has a row for it, since a catalog of under 512 rows has no pages.
 2. If rows are lacking all the same, `recover` stores a mark (`LostApps`). No default app is given out until `apps confirm-lost`. That covers a copy in another order, and pages that 0.4.0 wrote.
-   A later tester pointed out that the loss of the head with its copy, and so of the log, left no mark. It does, if any page is left.
+   A later independent test pointed out that the loss of the head with its copy, and so of the log, left no mark. It does, if any page is left.
 
 | option | why not |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** A read of the roster that has hung for 10 s is an outage of reads, whatever else is answered (`ReadQueue`). Boxes act only after 20 s, so the warden knows first. At the usual 2 s, a brown-out would keep restarting the grace.
 
-**Test.** `aRosterThatNobodyCanReadEndsNoBoxAndLeavesTheEdgesReady` in `OneSidedOutageTest`. The tester's script passes in its three forms.
+**Test.** `aRosterThatNobodyCanReadEndsNoBoxAndLeavesTheEdgesReady` in `OneSidedOutageTest`. The first case passes in its three forms.
 
 **Cost.** None known: such a warden could not have written the roster.

@@ -8,9 +8,8 @@
 
 **Fix.** Any throttled write starts the 30 s again. A store throttles a prefix for all its clients, so no heir would do better.
 
-**Test.** `aMoveWhileEveryWriteOfABindingIsThrottledEndsNoBox` in `OneSidedOutageTest`. In the tester's script, 598 of 598 reads pass.
+**Test.** `aMoveWhileEveryWriteOfABindingIsThrottledEndsNoBox` in `OneSidedOutageTest`. In the first case, 598 of 598 reads pass.
 
-**F166.** "Any throttled write" was too wide. An independent test of this fix throttled one beat every ten seconds, and F64 was back: the slot was still dark after 100 s. Only a throttled write of a binding counts now.
-`UnwritableBindingsTest.itDoesSoThoughABeatIsThrottledNowAndThen` fails without that.
+"Any throttled write" was too wide, and only one of a binding counts now: see [F166](F166-throttled-beat-excuses-a-release.md).
 
 **Cost.** If something throttles one box's writes of bindings alone, the slot that it is handing over stays dark until that ends, or the box is evicted.

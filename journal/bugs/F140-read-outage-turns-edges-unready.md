@@ -8,6 +8,6 @@
 
 **Fix.** It gives the age of its last read of the roster. A box of 0.4.0 still gives the other.
 
-**Test.** `anOutageOfReadsLeavesTheEdgesReady` in `OneSidedOutageTest`. The tester's script passes.
+**Test.** `anOutageOfReadsLeavesTheEdgesReady` in `OneSidedOutageTest`. The first case passes.
 
 **Cost.** None known.

@@ -8,7 +8,7 @@
 | An app that last ran under 0.4.0 is deleted and collected; or a restore or an emptied bucket loses the deletion | A machine learnt of a deletion only at the next app's start, from a binding that no longer had it. | The box whose claim purges an app records that at once (`AppIds.retire`). |
 | After an emptied bucket and an import, a living app that had had a namesake got the namesake's user, and lost its files | Records were kept for each cluster, and `recover` had made a new one. | A cluster with no record of a name goes by the machine's last. |
 
-The tester also saw, by reading, that a full disk would keep a known app from waking. Renewing its record may fail (`aKnownAppStartsThoughItsRecordCannotBeRenewed`).
+An independent reading also found that a full disk would keep a known app from waking. Renewing its record may fail (`aKnownAppStartsThoughItsRecordCannotBeRenewed`).
 
 **Partly fixed.** All five scripts pass. They use one machine.
 

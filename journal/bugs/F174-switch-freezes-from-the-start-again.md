@@ -8,6 +8,6 @@
 
 **Fix.** It goes in the opposite order. Telling it of each freeze would do too, at a message for each.
 
-**Test.** `DriverIT.theSwitchFreezesFirstWhatTheGuardWouldHaveReachedLast` fails without the fix. The tester's script passed twice, with 2.7 s to spare.
+**Test.** `DriverIT.theSwitchFreezesFirstWhatTheGuardWouldHaveReachedLast` fails without the fix. The first case passed twice, with 2.7 s to spare.
 
 **Cost.** None.

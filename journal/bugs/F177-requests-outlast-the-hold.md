@@ -12,7 +12,7 @@
 | the same, in a ride-out, where nothing lapses | the 45 s of the queue of starts | 45.0 s | 25.4 s |
 | behind a long poll, in a drain that an outage interrupts | the lapse, or 20 s | 31.7 s | 25.1 s |
 
-Each figure is one run on real processes. The testers' app committed on SIGTERM and slept after 3 s, so the first two rows were common in their runs.
+Each figure is one run on real processes. The independent tests' app committed on SIGTERM and slept after 3 s, so the first two rows were common in their runs.
 
 **Fix.** One clock, the edge's, which starts as the request arrives (`RoutedRequest`). A box gives a request back after half a second of waiting for a handover or for a commit, and the edge sends it again.
 So the last try can end half a second after the timeout. Any longer time at a box is left out, unless the edge found the box silent, since it was no wait for the fleet: the app was starting,

@@ -16,6 +16,6 @@
 
 A page that is not HTML and is served from another S3 bucket still passes. An object that somebody has really overwritten with HTML must be deleted before `recover`.
 
-**Test.** `S3BucketTest.aFrontsPageIsNeitherAnObjectNorAWriteThatLanded`. The tester's script and its control pass.
+**Test.** `S3BucketTest.aFrontsPageIsNeitherAnObjectNorAWriteThatLanded`. The first case and its control pass.
 
 **Cost.** A few header look-ups for each reply. Not timed.

@@ -14,7 +14,7 @@
 | Excuse another slot after any recovery | That is F161's first row: a deletion, a collection and a needless `recover` pass the user on. |
 | Ask the old slot whether it knows of a deletion | Exact, but the start of an app would wait for the bucket between two steps on the disk. |
 
-**Tests.** In `AppLifeTest`, `anAppThatIsImportedIntoAnotherSlotAfterARestoreIsTheSame`, and `soIsOneThatComesBackInAnotherSlot` in four orders. The tester's script and its control pass, and so do F161's five.
+**Tests.** In `AppLifeTest`, `anAppThatIsImportedIntoAnotherSlotAfterARestoreIsTheSame`, and `soIsOneThatComesBackInAnotherSlot` in four orders. The first case and its control pass, and so do F161's five.
 
 **Cost.** A machine renews an app's record in each new generation. If a restore loses both an app and its deletion, a machine that saw neither that deletion nor the successor gives the imported successor the same user
 in any slot, and not only in the same one. An imported app still gets a new user once a box of 0.4.0 has written the roster, or a collection has run, before it wakes on that machine.

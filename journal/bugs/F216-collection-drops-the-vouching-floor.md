@@ -8,6 +8,6 @@
 
 **Fix.** It keeps an app's tombstones until the slot has reached the floor of one of its live rows.
 
-**Test.** `MixedBackupTest.orWhileNoBoxRan`. The tester's script and its control pass.
+**Test.** `MixedBackupTest.orWhileNoBoxRan`. The first case and its control pass.
 
 **Cost.** Those rows wait for the next collection.

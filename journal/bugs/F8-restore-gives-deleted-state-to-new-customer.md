@@ -29,7 +29,7 @@ A backup in which 0.4.0 made the deletion still has no evidence for the third ro
 which vouched for the old state. And a move that a deletion cancelled left a deleted row with another slot's floor, which cast doubt on the name's next app. Now every row of an app
 starts at or above the floors of its name's deleted rows, and of its own lowest. A copy that spans both a deletion and a whole collection had no evidence until [F176](F176-second-restore-hides-a-deletion.md).
 
-**And a move got past it.** A copy from between the two commits of a move kept the move into an app that `recover` had left without hostnames, and an edge finished it. A reading by an independent tester found that. Such moves are cancelled.
+**And a move got past it.** A copy from between the two commits of a move kept the move into an app that `recover` had left without hostnames, and an edge finished it. An independent reading found that. Such moves are cancelled.
 The exemption for wildcards was [broken as well](F129-raised-wildcard-vouches-for-any-state.md), and is gone.
 
 **So did an order.** In the simulator's seed 260142053, a `hosts add` that ran through the restore left its order on the old binding, and the order's floor counted as reached. Only the generation counts. So an app whose

@@ -20,7 +20,7 @@ If that is sound and still lists it, and no release of its own can have landed, 
 
 **Why that has no fix.** The state was in two places, the bucket and the owner's memory, and both are gone before either could be seen to be. Checking sooner shortens that time, and cannot end it: the two can go in one instant.
 Only a third copy helps, and then the same holds of three. A copy on the owner's disk goes with the machine. A second key doubles the writes of every commit, in the bucket that has just shown that it loses them.
-Neither was built. The brief's faults include no bucket that loses an object, and a bucket's own versioning keeps such a copy with no more requests.
+Neither was built. The faults that the requirements name include no bucket that loses an object, and a bucket's own versioning keeps such a copy with no more requests.
 
 **Tests.** `LostBindingTest`, and `DamageIT.anOwnerWritesItsLostBindingBack`. An older test that expected the slot to go dark now kills the owner first.
 

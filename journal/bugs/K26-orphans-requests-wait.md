@@ -1,8 +1,8 @@
 # K26: an orphan's requests wait before they are refused
 
-**Found by** a reading of the brief against the documents.
+**Found by** a reading of the requirements against the documents.
 
-**How it showed.** The brief has an orphan's requests refused. Some are held, for up to 25 s.
+**How it showed.** The requirements have an orphan's requests refused. Some are held, for up to 25 s.
 
 **Cause.** While a silent owner's lease runs, nobody knows that the hostname is an orphan.
 

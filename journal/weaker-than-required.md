@@ -1,4 +1,4 @@
-# Where 0.4.0's documents promised less than the brief
+# Where 0.4.0's documents promised less than the requirements
 
 An independent reading of 0.4.0's documents found 37 such places, and twelve where they contradicted each other. The aim was to make the product keep the stronger statement. This is what became of each, by reading.
 
@@ -11,7 +11,7 @@ An independent reading of 0.4.0's documents found 37 such places, and twelve whe
 | A commit from a machine that slept through a restore can be inherited | [K4](bugs/K4-late-commit-lands-after-recover.md) |
 | With a driver, a stranger on an app's port gets its requests | [K3](bugs/K3-stranger-takes-an-apps-port.md) |
 | An edge routes by its old catalog without end if no edge can read the bucket | [K11](bugs/K11-cut-off-edges-serve-a-removed-name.md) |
-| One seed at the brief's size missed the 60 s | [K19](bugs/K19-rejoined-heir-is-late.md) |
+| One seed at the reference size missed the 60 s | [K19](bugs/K19-rejoined-heir-is-late.md) |
 
 ## Narrowed, with the rest in its own file
 
@@ -24,7 +24,7 @@ An independent reading of 0.4.0's documents found 37 such places, and twelve whe
 | The deadlines after an outage are missed in four ways | [K22](bugs/K22-clock-steps-back-before-the-last-beat.md), [K23](bugs/K23-mass-death-in-an-outage.md), [K24](bugs/K24-deleted-beat-after-an-outage.md) |
 | The 60 s is missed in a brown-out at larger sizes | [K20](bugs/K20-third-of-3000-boxes.md), [K21](bugs/K21-many-slots-in-a-brown-out.md) |
 | The 60 s needs `budget` to be true, and leaves out heirs that fail as they claim | [F65](bugs/F65-low-budget-before-the-import.md), [F169](bugs/F169-site-that-cannot-write-bindings.md) |
-| Boxes that are out of CPU are sealed | [K27](bugs/K27-boxes-short-of-cpu.md). Their beats do not succeed, so the brief is kept. |
+| Boxes that are out of CPU are sealed | [K27](bugs/K27-boxes-short-of-cpu.md). Their beats do not succeed, so the promise is kept. |
 | The simulator demands the 60 s only of a fleet with one sound box | [K38](bugs/K38-checks-weaker-than-the-promises.md) |
 | A beating box is ended by `evict`, `recover`, the loss of its guard or of its beat; a seal may land 0.5% early | The early seal is gone. In the others the box's next beat is refused, so its beats do not keep succeeding. |
 
@@ -36,7 +36,7 @@ An independent reading of 0.4.0's documents found 37 such places, and twelve whe
 | Elapsed-time clocks must run within 0.5% | A box that hears nothing has only its own clock to stop by. With no bound on that clock, no wait by its heir is long enough. |
 | A warden's own clock must also prove the lease | It only ever delays a seal. The store's stamps alone would seal a serving box whenever that clock stepped forward. |
 | Only 4 KiB is fenced | A store can refuse only the writes that it gets. Others have the generation to fence by. |
-| The store must be atomic and consistent | The brief asks the same of it. |
+| The store must be atomic and consistent | The requirements ask the same of it. |
 | Only boxes that reach the bucket must know; after an outage the deadlines count from its return (two places) | The bucket is the only path between boxes. |
 | An outage of over 5 s pauses serving | A box cannot tell an outage from its own cut, in which the others take over. |
 | A box that is lost with all its witnesses stays dark | [K25](bugs/K25-box-lost-with-its-witnesses.md) |
@@ -45,12 +45,12 @@ An independent reading of 0.4.0's documents found 37 such places, and twelve whe
 
 ## Choices that stand
 
-Nothing was tried for these. None breaks one of the brief's four promises under the default settings.
+Nothing was tried for these. None breaks one of the four promises under the default settings.
 
 | 0.4.0 said | why it stays |
 |---|---|
 | Witnesses trust edges, and seal a box whose last beat still runs (two places) | They are off by default, and that is what they are for: [witnessed leases](witnessed-leases.md). |
-| The edge is required, and must reach every box | The brief has a routing edge. Only one that checks the route lets a box refuse a stale request. |
+| The edge is required, and must reach every box | The requirements have a routing edge. Only one that checks the route lets a box refuse a stale request. |
 | Some loss between edge and box, and an app that hangs on some paths, go unnoticed | The hostname has one live owner throughout. |
 | The library has no guard | A guard could only freeze the user's whole program, and with it the box that must beat to resume. Replies and commits are fenced. |
 | Apps share slots | A failover of 40,000 objects does not fit the throttle: [the baseline](baseline.md). |
