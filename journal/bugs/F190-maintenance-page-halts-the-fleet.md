@@ -14,7 +14,7 @@
 | Demand `x-amz-request-id` | Proxies can hide it, and not every store need send it. |
 | Demand that the tag is the body's MD5 | It is not, under KMS. |
 
-A page that is not HTML and is served from another S3 bucket still passes. An object that somebody has really overwritten with HTML must be deleted before `recover`.
+A page that is not HTML and is served from another S3 bucket still passes. [F228](F228-empty-page-and-html-object.md) mends two other gaps.
 
 **Test.** `S3BucketTest.aFrontsPageIsNeitherAnObjectNorAWriteThatLanded`. The first case and its control pass.
 

@@ -64,9 +64,14 @@ final class Caller {
 
     /** Exactly one of the two is called, on the loop. */
     void call(Request request, Consumer<Reply> answered, Consumer<Failure> failed) {
+        call(request, TIMEOUT, answered, failed);
+    }
+
+    /** @param timeLeft what an earlier request of the same call has left of {@link #TIMEOUT} */
+    void call(Request request, Duration timeLeft, Consumer<Reply> answered, Consumer<Failure> failed) {
         Future<AwsCredentials> identity = credentials.get();
         Promise<Reply> reply = loop.newPromise();
-        Future<?> timeout = loop.schedule(() -> timeOut(reply), TIMEOUT.toMillis(), MILLISECONDS);
+        Future<?> timeout = loop.schedule(() -> timeOut(reply), timeLeft.toMillis(), MILLISECONDS);
         var _ = reply.addListener(_ -> {
             timeout.cancel(false);
             if (!reply.isSuccess()) {

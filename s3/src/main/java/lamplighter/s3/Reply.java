@@ -20,6 +20,9 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
     /** An MD5, or its like under encryption, and a count of parts. */
     private static final Pattern S3_TAG = Pattern.compile("\\p{XDigit}{32}(-\\d+)?");
 
+    private static final ETag TAG_OF_NOTHING = new ETag("d41d8cd98f00b204e9800998ecf8427e");
+    private static final String REQUEST_ID = "x-amz-request-id";
+
     /** The server does not answer as S3 does. */
     static final class Malformed extends RuntimeException {
         Malformed(String message) {
@@ -66,20 +69,34 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
 
     /**
      * Whether it is a file that a front shows while the store is away. That has all the headers of an object, so it would pass for
-     * a corrupt one, or for a write that has landed. We store no HTML.
+     * a corrupt one, or for a write that has landed. The front may also test a write's condition on that file, and refuse a write
+     * that the store has applied. We store no HTML, though some stores give that type to a put's empty reply.
      */
     boolean isPage() {
-        if (status != 200 || body.length == 0 || !headers.contains(HttpHeaderNames.ETAG)) {
-            return false;
+        if (status == 412) {
+            return isHtml() && !headers.contains(REQUEST_ID) && code().isEmpty();
         }
-        boolean isFromS3 = headers.contains("x-amz-request-id")
-                || S3_TAG.matcher(tag().value()).matches();
-        return !isFromS3 || AsciiString.containsIgnoreCase(headers.get(HttpHeaderNames.CONTENT_TYPE, ""), "text/html");
+        return status == 200
+                && headers.contains(HttpHeaderNames.ETAG)
+                && (!mayBeFromS3() || (isHtml() && (body.length > 0 || tag().equals(TAG_OF_NOTHING))));
+    }
+
+    /** Whether it is a page that may also be a corrupt object of ours. */
+    boolean isPageFromABucket() {
+        return status == 200 && isPage() && mayBeFromS3();
+    }
+
+    private boolean mayBeFromS3() {
+        return headers.contains(REQUEST_ID) || S3_TAG.matcher(tag().value()).matches();
+    }
+
+    private boolean isHtml() {
+        return AsciiString.containsIgnoreCase(headers.get(HttpHeaderNames.CONTENT_TYPE, ""), "text/html");
     }
 
     /** Whether the store did what was asked, or said why it must not. */
     boolean isVerdict() {
-        return (status / 100 == 2 && !isPage()) || status == 304 || status == 412 || saysNoSuchKey();
+        return ((status / 100 == 2 || status == 412) && !isPage()) || status == 304 || saysNoSuchKey();
     }
 
     /** Whether another of the store's servers would probably have done better. One throttle is the whole bucket's. */

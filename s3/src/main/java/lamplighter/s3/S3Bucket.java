@@ -6,6 +6,7 @@ import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
 import io.netty.channel.EventLoop;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -48,15 +49,41 @@ public final class S3Bucket implements Bucket {
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
         Map<String, String> headers = known == null ? Map.of() : Map.of("If-None-Match", quote(known));
-        call(
+        Consumer<GetResult> done = result -> replies.execute(() -> reply.accept(result));
+        long began = System.nanoTime();
+        caller.call(
                 new Request(GET, prefix + key, Map.of(), headers),
-                reply,
-                failure -> failure,
-                got -> switch (got.status()) {
-                    case 200 -> new GetResult.Found(got.body(), got.tag(), got.modified(), got.now());
-                    case 304 -> new GetResult.Unchanged(got.now());
-                    default -> got.saysNoSuchKey() ? new GetResult.Missing(got.now()) : got.failure();
-                });
+                got -> {
+                    if (got.isPageFromABucket()) {
+                        believeIfListed(key, got, Caller.TIMEOUT.minusNanos(System.nanoTime() - began), done);
+                    } else {
+                        replies.execute(() -> reply.accept(readOrFail(got, S3Bucket::object, failure -> failure)));
+                    }
+                },
+                done::accept);
+    }
+
+    private static GetResult object(Reply got) {
+        return switch (got.status()) {
+            case 200 -> new GetResult.Found(got.body(), got.tag(), got.modified(), got.now());
+            case 304 -> new GetResult.Unchanged(got.now());
+            default -> got.saysNoSuchKey() ? new GetResult.Missing(got.now()) : got.failure();
+        };
+    }
+
+    /** An object that was overwritten with HTML is corrupt, and must not pass for an outage that never ends. */
+    private void believeIfListed(String key, Reply page, Duration timeLeft, Consumer<GetResult> done) {
+        Function<Reply, GetResult> judge = got -> listing(got) instanceof ListResult.Page listed
+                        && listed.entries().stream()
+                                .anyMatch(entry ->
+                                        entry.key().equals(key) && entry.tag().equals(page.tag()))
+                ? object(page)
+                : page.failure();
+        caller.call(
+                listRequest(key, null),
+                timeLeft,
+                got -> done.accept(readOrFail(got, judge, _ -> page.failure())),
+                _ -> done.accept(page.failure()));
     }
 
     @Override
@@ -78,15 +105,19 @@ public final class S3Bucket implements Bucket {
 
     @Override
     public void list(String keyPrefix, @Nullable String continuation, Consumer<ListResult> reply) {
+        call(listRequest(keyPrefix, continuation), reply, failure -> failure, this::listing);
+    }
+
+    private Request listRequest(String keyPrefix, @Nullable String continuation) {
         Map<String, String> query = new HashMap<>(Map.of("list-type", "2", "prefix", prefix + keyPrefix));
         if (continuation != null) {
             query.put("continuation-token", continuation);
         }
-        call(
-                new Request(GET, "", query, Map.of()),
-                reply,
-                failure -> failure,
-                got -> got.status() == 200 ? Listing.parse(got.text(), prefix, got.now()) : got.failure());
+        return new Request(GET, "", query, Map.of());
+    }
+
+    private ListResult listing(Reply got) {
+        return got.status() == 200 ? Listing.parse(got.text(), prefix, got.now()) : got.failure();
     }
 
     @Override

@@ -35,6 +35,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class S3BucketTest {
     private static final StoreTime NOON =
             new StoreTime(Instant.parse("2027-01-05T12:00:00Z").toEpochMilli());
+    private static final String MODIFIED = "Last-Modified: Tue, 05 Jan 2027 12:00:00 GMT";
+    private static final String MD5 = "5d41402abc4b2a76b9719d911017c592";
 
     private final ScriptedServer server = new ScriptedServer(ServerSocketFactory.getDefault());
     private final Client client = new Client(server.endpoint("http://127.0.0.1"));
@@ -55,7 +57,7 @@ class S3BucketTest {
 
     @Test
     void aSwapSignsItsConditionGenerationAndBody() {
-        server.script = _ -> reply(200, "", "ETag: \"new\"");
+        server.script = _ -> reply(200, "", "ETag: \"new\"", "x-amz-request-id: 1");
         var write = new Write("apps/7 é", new ETag("old"), "hello".getBytes(UTF_8), OptionalLong.of(9));
 
         PutResult result = client.call((s3, reply) -> s3.put(write, reply));
@@ -132,17 +134,46 @@ class S3BucketTest {
         "application/octet-stream, 0x8DC1, x-amz-request-id, false"
     })
     void aFrontsPageIsNeitherAnObjectNorAWriteThatLanded(String type, String tag, String header, boolean isPage) {
-        server.script = _ -> reply(
-                200,
-                "soon",
-                "Content-Type: " + type,
-                "ETag: " + tag,
-                header + ": 1",
-                "Last-Modified: Tue, 05 Jan 2027 12:00:00 GMT");
+        server.script = _ -> reply(200, "soon", "Content-Type: " + type, "ETag: " + tag, header + ": 1", MODIFIED);
 
         assertThat(List.of(client.get(), client.create(), client.delete()))
                 .allMatch(result ->
                         isPage ? result instanceof Failure failure && failure.mayPass() : !(result instanceof Failure));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "200, text/html, 65a1b2c3-0, Server",
+        "200, text/plain, 65a1b2c3-0, Server",
+        "200, text/html, d41d8cd98f00b204e9800998ecf8427e, x-amz-request-id",
+        "412, text/html, 65a1b2c3-0, Server"
+    })
+    void norIsAnEmptyPageOrAFrontsOwnRefusal(int status, String type, String tag, String header) {
+        server.script = _ -> reply(status, "", "Content-Type: " + type, "ETag: " + tag, header + ": 1", MODIFIED);
+
+        assertThat(List.of(client.get(), client.create(), client.delete()))
+                .allMatch(result -> result instanceof Failure failure && failure.mayPass());
+    }
+
+    @Test
+    void aStoreMayGiveAnyTypeToItsVerdictOnAPut() {
+        server.script = _ -> reply(200, "", "Content-Type: text/html", "ETag: " + MD5);
+        assertThat(client.create()).isInstanceOf(PutResult.Applied.class);
+        server.script = _ -> error(412, "PreconditionFailed", "Content-Type: text/html");
+        assertThat(client.create()).isInstanceOf(PutResult.Refused.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"roster, " + MD5 + ", true", "roster, other, false", "rosters/1, " + MD5 + ", false"})
+    void htmlIsACorruptObjectIfTheBucketListsIt(String key, String tag, boolean isObject) {
+        String listing = "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>prod/" + key + "</Key><ETag>"
+                + tag + "</ETag><LastModified>2027-01-05T12:00:00Z</LastModified><Size>6</Size></Contents>"
+                + "</ListBucketResult>";
+        server.script = seen -> seen.line().contains("list-type=2")
+                ? reply(200, listing)
+                : reply(200, "<html>", "Content-Type: text/html", "ETag: " + MD5, MODIFIED);
+
+        assertThat(client.get()).isInstanceOf(isObject ? GetResult.Found.class : Failure.class);
     }
 
     @Test
