@@ -15,6 +15,7 @@ import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ReadModifyWrite;
 import lamplighter.protocol.link.EdgeDirectory.Listing;
+import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An edge that stops stays listed, so places must be reused. Once half are taken, each running edge keeps a date
  * beside its name fresh, and a full directory gives away only a place whose date is stale. A smaller one costs no writes.
+ * No date can be renewed in an outage of the bucket, so none ages in one.
  */
 public final class EdgeRegistration {
     private static final int MOST_EDGES = 256;
     private static final int DATED_FROM = MOST_EDGES / 2;
     private static final Duration REDATE_AFTER = Duration.ofMinutes(2);
     private static final Duration STALE_AFTER = Duration.ofMinutes(5);
+
+    /** A renewal that takes this long has met an outage. */
+    private static final Duration HELD_UP = Duration.ofSeconds(3);
 
     /** Why an edge got no place, and what to do about it. */
     public static final String FULL =
@@ -56,19 +61,21 @@ public final class EdgeRegistration {
      * @param listed learns whether it has a place
      */
     public void renew(Consumer<Boolean> listed) {
-        ReadModifyWrite.start(context, EdgeDirectory.KEY, this::over, _ -> {
+        LocalTick began = context.now();
+        ReadModifyWrite.start(context, EdgeDirectory.KEY, found -> over(found, context.elapsed(began, HELD_UP)), _ -> {
             wasListed |= !full;
             listed.accept(!full);
         });
     }
 
-    private Optional<Write> over(GetResult.@Nullable Found found) {
+    private Optional<Write> over(GetResult.@Nullable Found found, boolean wasHeldUp) {
         full = false;
         Listing stored = Listing.in(found);
         if (found == null) {
             return Optional.of(new Write(EdgeDirectory.KEY, null, encode(List.of(edge), Map.of(), stored)));
         }
         StoreTime now = found.now();
+        Map<String, StoreTime> seen = wasHeldUp ? withoutOutage(stored.seen(), now) : stored.seen();
         var edges = new ArrayList<>(stored.edges());
         if (!edges.contains(edge)) {
             if (!wasListed) {
@@ -78,20 +85,33 @@ public final class EdgeRegistration {
             }
             // An older release drops the fields that it does not know, so only the key tells whose an entry is.
             edges.removeIf(other -> other.key().equals(edge.key()) || predecessors.contains(other.key()));
-            full = edges.size() >= MOST_EDGES && !dropOneStale(edges, stored, now) && !dropOneNamesake(edges);
+            full = edges.size() >= MOST_EDGES && !dropOneStale(edges, seen, now) && !dropOneNamesake(edges);
             if (full) {
                 return Optional.empty();
             }
             edges.add(edge);
-        } else if (edges.size() < DATED_FROM || isDatedWithin(REDATE_AFTER, edge, stored, now)) {
+        } else if (edges.size() < DATED_FROM || isDatedWithin(REDATE_AFTER, edge, stored.seen(), now)) {
             return Optional.empty();
         }
-        return Optional.of(new Write(EdgeDirectory.KEY, found.tag(), encode(edges, dates(edges, stored, now), stored)));
+        Map<String, StoreTime> dates = dates(edges, seen, stored.edges().size() >= MOST_EDGES, now);
+        return Optional.of(new Write(EdgeDirectory.KEY, found.tag(), encode(edges, dates, stored)));
     }
 
-    private static boolean dropOneStale(List<EdgeProfile> edges, Listing stored, StoreTime now) {
+    /** Moves every date on by the time since the newest. That is next to nothing if only this edge was cut off from a busy directory. */
+    private static Map<String, StoreTime> withoutOutage(Map<String, StoreTime> seen, StoreTime now) {
+        long outage = seen.values().stream()
+                .mapToLong(date -> now.since(date).toMillis())
+                .filter(age -> age >= 0)
+                .min()
+                .orElse(0);
+        var moved = new TreeMap<>(seen);
+        moved.replaceAll((_, date) -> new StoreTime(date.epochMillis() + outage));
+        return moved;
+    }
+
+    private static boolean dropOneStale(List<EdgeProfile> edges, Map<String, StoreTime> seen, StoreTime now) {
         return edges.stream()
-                .filter(other -> !isDatedWithin(STALE_AFTER, other, stored, now))
+                .filter(other -> !isDatedWithin(STALE_AFTER, other, seen, now))
                 .findFirst()
                 .map(edges::remove)
                 .orElse(false);
@@ -111,12 +131,13 @@ public final class EdgeRegistration {
      * Edges with no date are taken to be running, since they have had no cause to write one. Not so in a directory that
      * an earlier release has filled, where that would shut out every newcomer for minutes.
      */
-    private Map<String, StoreTime> dates(List<EdgeProfile> edges, Listing stored, StoreTime now) {
+    private Map<String, StoreTime> dates(
+            List<EdgeProfile> edges, Map<String, StoreTime> seen, boolean wasFull, StoreTime now) {
         var dates = new TreeMap<String, StoreTime>();
         if (edges.size() >= DATED_FROM) {
             for (EdgeProfile other : edges) {
-                StoreTime date = other.equals(edge) ? now : stored.seen().get(other.name());
-                if (date != null || stored.edges().size() < MOST_EDGES) {
+                StoreTime date = other.equals(edge) ? now : seen.get(other.name());
+                if (date != null || !wasFull) {
                     dates.put(other.name(), date == null ? now : date);
                 }
             }
@@ -125,8 +146,8 @@ public final class EdgeRegistration {
     }
 
     /** A date from the future is as bad as an old one: the store's clock has stepped back. */
-    private static boolean isDatedWithin(Duration age, EdgeProfile edge, Listing stored, StoreTime now) {
-        StoreTime date = stored.seen().get(edge.name());
+    private static boolean isDatedWithin(Duration age, EdgeProfile edge, Map<String, StoreTime> seen, StoreTime now) {
+        StoreTime date = seen.get(edge.name());
         return date != null && now.since(date).abs().compareTo(age) < 0;
     }
 

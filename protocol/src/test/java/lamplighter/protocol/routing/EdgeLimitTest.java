@@ -12,9 +12,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.link.EdgeProfile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fleet has up to 256 edges. One more is refused, and costs none of the others its place. */
 class EdgeLimitTest {
@@ -69,6 +72,35 @@ class EdgeLimitTest {
                 .containsExactly("get");
         staysListed(edges, ofMinutes(15));
         assertThat(extra.isPublished()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {240, 600})
+    void norDoesItAfterAnOutageInWhichNoEdgeCouldRenewItsDate(int seconds) {
+        List<Edge> edges = start(LIMIT);
+        EdgeKeyPublisher extra = start("extra").publisher();
+        world.runFor(ofSeconds(100));
+
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "503"));
+        world.runFor(ofSeconds(seconds));
+        world.failWith(null);
+
+        staysListed(edges, ofMinutes(6));
+        assertThat(extra.isPublished()).isFalse();
+    }
+
+    @Test
+    void anEdgeThatStartsInAnOutageTakesThePlaceOfOneThatHadLongStopped() {
+        var edges = new ArrayList<>(start(LIMIT));
+        edges.remove(100).machine().kill();
+        world.runFor(ofMinutes(8));
+
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "503"));
+        world.runFor(ofMinutes(6));
+        world.context("outage").after(ofSeconds(20), () -> world.failWith(null));
+        edges.add(start("extra"));
+
+        staysListed(edges, ofMinutes(6));
     }
 
     @Test
