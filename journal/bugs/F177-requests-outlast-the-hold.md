@@ -34,5 +34,5 @@ an edge of 0.4.0 knows both reasons.
 **Cost.** Requests that a longer wait would have saved are refused at 25 s.
 A request that a move holds crosses to its box up to twice a second, and may go on 0.25 s later than it did. With 100 uploads of 50 KB arriving each second, edge and box used two to three times the CPU of 0.4.0 meanwhile.
 
-**What still takes longer.** Under load with 84 random faults, 2 of about 7,200 requests were refused after over 26.5 s: 27.7 and 33.7 s. They were not traced. The first fits an app's 3 s to stop, and the second came as a box woke from a pause of 10 s.
+**What still takes longer.** Under load with 84 random faults, 2 of about 7,200 requests were refused after over 26.5 s: 27.7 and 33.7 s. The first was [an app's 3 s to stop](F229-wait-for-a-stopping-run-was-not-counted.md), and the second came as a box woke from a pause of 10 s.
 A request that it has sent to a box which then pauses cannot be taken back, and its refusal comes when the box runs again.

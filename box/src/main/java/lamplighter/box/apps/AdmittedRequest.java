@@ -23,6 +23,7 @@ import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
+import lamplighter.transport.http.Shares;
 import lamplighter.transport.http.Target;
 import lamplighter.transport.http.Upstream;
 import org.jspecify.annotations.Nullable;
@@ -65,18 +66,23 @@ public final class AdmittedRequest implements Observer {
     private final Tenure tenure;
     private final HeldReplies held;
     private final List<Runnable> endings = new ArrayList<>(2);
-    private String app = "";
+    private final String app;
+    private final RequestPlaces places;
+    private Shares.@Nullable Place place;
     private @Nullable Route route;
     private @Nullable Recipient recipient;
     private @Nullable RunFate fate;
     private boolean withApp;
     private boolean gathering;
+    private boolean mayHaveLeftEdge;
     private LocalTick since = LocalTick.LONG_AGO;
     private @Nullable LocalTick closeBy;
     private int dials;
     private Reply reply = Reply.NONE;
 
-    AdmittedRequest(Exchange exchange, Gate gate, Tenure tenure, HeldReplies held) {
+    AdmittedRequest(Exchange exchange, Gate gate, Tenure tenure, HeldReplies held, String app, RequestPlaces places) {
+        this.app = app;
+        this.places = places;
         this.exchange = exchange;
         this.gate = gate;
         this.tenure = tenure;
@@ -88,8 +94,18 @@ public final class AdmittedRequest implements Observer {
         return exchange;
     }
 
-    void admit(String name) {
-        app = name;
+    /** Takes a place in exchange for the one that it has. False if its app has its share. */
+    boolean takePlace(boolean toWait) {
+        releasePlace();
+        place = places.take(app, toWait);
+        return place != null;
+    }
+
+    private void releasePlace() {
+        if (place != null) {
+            place.release();
+            place = null;
+        }
     }
 
     String app() {
@@ -131,6 +147,7 @@ public final class AdmittedRequest implements Observer {
     /** May read all of its body for the app. Meanwhile a move waits for it, as for any upload. */
     void prepareBodyFor(Upstream upstream, Runnable then) {
         gathering = true;
+        mayHaveLeftEdge = true;
         exchange.prepareBodyFor(upstream, () -> onceAllowed(then));
     }
 
@@ -156,6 +173,11 @@ public final class AdmittedRequest implements Observer {
     /** False while it waits for a connection. An app inside the agent needs none. */
     boolean hasReachedApp() {
         return dials == 0 ? withApp && !gathering : exchange.hasReachedApp();
+    }
+
+    /** Whether it waits, for its app or for a connection to it, and its edge can send it again. */
+    boolean mayGoBack() {
+        return !withApp || (!mayHaveLeftEdge && !hasReachedApp());
     }
 
     boolean hasReply() {
@@ -287,6 +309,7 @@ public final class AdmittedRequest implements Observer {
 
     @Override
     public void ended() {
+        releasePlace();
         held.remove(this);
         if (recipient != null) {
             recipient.ended(this);

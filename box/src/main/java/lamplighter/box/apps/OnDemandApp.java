@@ -137,18 +137,25 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             waiting.add(request);
             if (state == State.ASLEEP) {
                 host.starts().add(this);
-                traffic.after(RoutedRequest.HELD_AT_A_BOX, () -> giveBackIfSaving(request));
             }
+            giveBackWhileSaving(request);
         }
     }
 
     /** The start waits for the bucket to settle the last run's commit, which may take a whole outage. */
-    private void giveBackIfSaving(AdmittedRequest request) {
-        if (state == State.ASLEEP
-                && tenure.isSaving(name)
-                && !request.exchange().hasReachedApp()) {
-            request.turnAway(Refusal.BUCKET_AWAY);
-        }
+    private void giveBackWhileSaving(AdmittedRequest request) {
+        traffic.after(RoutedRequest.HELD_AT_A_BOX, () -> {
+            if (state == State.WAKING
+                    || !waiting.contains(request)
+                    || request.exchange().hasReachedApp()) {
+                return;
+            }
+            if (tenure.isSaving(name)) {
+                request.turnAway(Refusal.BUCKET_AWAY);
+            } else if (state == State.ENDING) {
+                giveBackWhileSaving(request); // It may yet commit.
+            }
+        });
     }
 
     @Override

@@ -13,13 +13,15 @@ import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
 import lamplighter.protocol.time.Scheduler.Timer;
 import lamplighter.protocol.time.Spans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a moment at which some apps can be stopped with no request cut, while they go on serving.
  *
  * <p>Quick requests flow for as long as any long one is in flight. Only a request like those long ones, by its
  * {@link Route}, is held, or overlapping long polls would never leave a gap. Once no long request is left, all are held
- * for the instant that the quick ones need. A held request has reached no app, so it can go to the next run or owner.
+ * for the instant that the quick ones need.
+ * So is one that the end of the wait might cut. A held request has reached no app, so it can go to the next run or owner.
  *
  * <p>Nothing here is final, and nothing is cut: {@link #mayCut} only says what an urgent move does not wait for.
  */
@@ -43,6 +45,7 @@ final class QuietMoment {
     private final Duration drain;
     private final Scheduler scheduler;
     private final LocalTick began;
+    private final LocalTick end;
     private final Map<Route, Duration> longestOn = new HashMap<>();
     private final Set<Route> seenToEnd = new HashSet<>();
     private final Set<Route> seenQuick = new HashSet<>();
@@ -60,6 +63,7 @@ final class QuietMoment {
         this.drain = drain;
         this.scheduler = scheduler;
         began = scheduler.now();
+        end = began.plus(drain.multipliedBy(2));
     }
 
     /** Answers false if the move is not urgent and would cut something. After true, every new request is held. */
@@ -88,6 +92,12 @@ final class QuietMoment {
         nextTick.cancel();
     }
 
+    /** Whether a request that has that long left is sure of the drain timeout, or of far more than its kind is known to take. */
+    static boolean hasTime(Duration left, Duration drain, @Nullable Duration known) {
+        return left.compareTo(drain) >= 0
+                || (known != null && known.multipliedBy(MUCH_SHORTER).compareTo(left) <= 0);
+    }
+
     boolean holds(AdmittedRequest request) {
         if (!concerns.test(request.app())) {
             return false;
@@ -96,7 +106,10 @@ final class QuietMoment {
         }
         Route route = request.route();
         Duration longest = longestOn.get(route);
-        if (longest == null) {
+        Duration known = longest == null && seenQuick.contains(route) ? LONG : longest;
+        if (urgent && !hasTime(end.leftAt(scheduler.now()), drain, known)) {
+            return true;
+        } else if (longest == null) {
             return newRoutesOf.getOrDefault(request.app(), 0) >= MOST_NEW_ROUTES && !seenQuick.contains(route);
         }
         return !(seenToEnd.contains(route) && longest.multipliedBy(MUCH_SHORTER).compareTo(oldest) < 0);
@@ -112,7 +125,7 @@ final class QuietMoment {
 
     /** Each request gets the drain timeout from when the wait or the request began, and all of them twice that. An event stream gets it only from its own start. */
     boolean mayCut(AdmittedRequest request, LocalTick now) {
-        LocalTick deadline = began.orLater(request.since()).plus(drain).orEarlier(began.plus(drain.multipliedBy(2)));
+        LocalTick deadline = began.orLater(request.since()).plus(drain).orEarlier(end);
         return (request.isReopenedByClient() && request.isLasting(now, drain)) || deadline.isBefore(now);
     }
 

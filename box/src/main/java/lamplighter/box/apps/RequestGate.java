@@ -14,7 +14,6 @@ import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
-import lamplighter.transport.http.Shares;
 
 /**
  * Where every request from an edge comes in. It reaches an app only if the gate admits it (rule 12), and only if there
@@ -26,7 +25,7 @@ public final class RequestGate implements Handler {
     private final HostedApps apps;
     private final HeldReplies held;
     private final AppMetrics metrics;
-    private final Shares places;
+    private final RequestPlaces places;
     private int inFlight;
 
     public RequestGate(Supplier<Gate> gate, HostedApps apps, Scheduler traffic, AppMetrics metrics, int maxRequests) {
@@ -34,7 +33,7 @@ public final class RequestGate implements Handler {
         this.apps = apps;
         this.held = new HeldReplies(traffic);
         this.metrics = metrics;
-        places = new Shares(1, () -> maxRequests);
+        places = new RequestPlaces(maxRequests);
     }
 
     @Override
@@ -61,19 +60,17 @@ public final class RequestGate implements Handler {
             turnAway(exchange, Refusal.LEASE_LAPSED.text());
             return;
         }
-        Shares.Place place = places.take(app);
-        if (place == null) {
-            // The places may be taken by requests that a move holds. The edge has room for more of those.
-            turnAway(exchange, apps.slotApps(tenure).isAwaitingQuiet() ? Refusal.MOVING.text() : Answers.OVERLOADED);
+        SlotApps slot = apps.slotApps(tenure);
+        var request = new AdmittedRequest(exchange, gate.get(), tenure, held, app, places);
+        boolean mustWait = slot.isHeld(request);
+        if (!request.takePlace(mustWait)) {
+            // In a move, the edge has room for more that wait.
+            turnAway(exchange, slot.isAwaitingQuiet() ? Refusal.MOVING.text() : Answers.OVERLOADED);
             return;
         }
-        var request = new AdmittedRequest(exchange, gate.get(), tenure, held);
         metrics.admitted(++inFlight);
-        request.whenEnded(() -> {
-            place.release();
-            metrics.ended(--inFlight);
-        });
-        apps.slotApps(tenure).serve(app, request);
+        request.whenEnded(() -> metrics.ended(--inFlight));
+        slot.serve(request, mustWait);
     }
 
     private static void turnAway(Exchange exchange, String reason) {

@@ -71,10 +71,11 @@ final class SlotApps {
         return awake;
     }
 
-    void serve(String app, AdmittedRequest request) {
+    /** @param mustWait what {@link #isHeld} said of it */
+    void serve(AdmittedRequest request, boolean mustWait) {
+        String app = request.app();
         AppUsage usage =
                 apps.computeIfAbsent(app, _ -> new AppUsage(factory.create(tenure, app, this::review), scheduler));
-        request.admit(app);
         usage.add(request);
         request.whenEnded(() -> {
             usage.remove(request);
@@ -84,7 +85,7 @@ final class SlotApps {
                 review();
             }
         });
-        if (waits.isEmpty() || !isHeld(request)) {
+        if (!mustWait) {
             usage.app.serve(request);
         } else {
             held.add(request);
@@ -218,8 +219,9 @@ final class SlotApps {
         for (AdmittedRequest request : List.copyOf(held)) {
             AppUsage usage = apps.get(request.app());
             if (usage != null && !isHeld(request) && held.remove(request)) {
-                if (drainsLong()) {
-                    request.turnAway(Refusal.MOVING); // Or its edge would count the wait as the app's time to reply.
+                // After a long wait here, its edge would count that as the app's time to reply.
+                if (drainsLong() || !request.takePlace(false)) {
+                    request.turnAway(Refusal.MOVING);
                 } else {
                     usage.app.serve(request);
                 }
@@ -227,8 +229,8 @@ final class SlotApps {
         }
     }
 
-    private boolean isHeld(AdmittedRequest request) {
-        return waits.stream().anyMatch(wait -> wait.holds(request));
+    boolean isHeld(AdmittedRequest request) {
+        return !waits.isEmpty() && waits.stream().anyMatch(wait -> wait.holds(request));
     }
 
     private QuietMoment newWait(Predicate<String> concerns, boolean urgent, Duration drain) {
@@ -250,7 +252,7 @@ final class SlotApps {
     }
 
     private void turnAwayUnseen(Refusal why) {
-        requests(_ -> true).stream().filter(request -> !request.isWithApp()).forEach(request -> request.turnAway(why));
+        requests(_ -> true).stream().filter(AdmittedRequest::mayGoBack).forEach(request -> request.turnAway(why));
     }
 
     /** Cuts what the wait does not wait for, until nothing is in flight. */

@@ -38,6 +38,7 @@ import lamplighter.box.process.Runner;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
+import lamplighter.transport.http.Upstream;
 import lamplighter.transport.net.EventLoops;
 
 /**
@@ -62,6 +63,7 @@ final class AppFixture implements Launcher, AutoCloseable {
 
     volatile double idleCores;
     volatile boolean readsChunks;
+    volatile Upstream.Check check;
     volatile boolean canStop = true;
     volatile boolean listensAtOnce = true;
     volatile boolean stopsAtOnce = true;
@@ -81,6 +83,7 @@ final class AppFixture implements Launcher, AutoCloseable {
         final int id = runs.size() + 1;
         final String app;
         volatile boolean hung;
+        volatile boolean askedToStop;
         private final Runner.Listener listener;
         private volatile HttpServer server;
 
@@ -232,6 +235,11 @@ final class AppFixture implements Launcher, AutoCloseable {
     }
 
     @Override
+    public Upstream.Check checkFor(int run, String address) {
+        return check;
+    }
+
+    @Override
     public boolean canStop() {
         return canStop;
     }
@@ -244,6 +252,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     @Override
     public void stop(int run) {
         FakeRun stopping = runs.get(run - 1);
+        stopping.askedToStop = true;
         if (stopsAtOnce) {
             Thread.startVirtualThread(() -> stopping.end(Ending.other("stopped")));
         }

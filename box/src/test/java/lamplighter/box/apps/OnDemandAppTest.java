@@ -2,6 +2,7 @@ package lamplighter.box.apps;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static lamplighter.box.Eventually.eventually;
 import static lamplighter.box.apps.AppFixture.assertStillWaiting;
 import static lamplighter.box.apps.AppFixture.finish;
@@ -93,6 +94,34 @@ class OnDemandAppTest {
 
         fixture.tenure.saving = false;
         assertThat(fixture.get("shop").get().body()).isEqualTo("run 1");
+    }
+
+    @Test
+    void andSoItDoesWhileThatRunIsStillStopping() throws Exception {
+        fixture.stopsAtOnce = false;
+        assertThat(fixture.open().get("shop").get().body()).isEqualTo("run 1");
+        fixture.apps.restart(fixture.tenure, "shop", () -> {});
+        eventually("it is asked to stop", () -> fixture.runs.getFirst().askedToStop);
+        var request = fixture.get("shop");
+        assertStillWaiting(request, ofSeconds(1));
+
+        fixture.tenure.saving = true;
+
+        assertThat(refusal(request.orTimeout(30, SECONDS))).isEqualTo("bucket-away");
+        assertThat(fixture.nextRun().isAlive()).isTrue();
+    }
+
+    @Test
+    void aRequestThatStillWaitsForAConnectionAtALapseGoesBackToItsEdge() throws Exception {
+        var dialled = new CompletableFuture<Void>();
+        fixture.check = _ -> dialled.complete(null);
+        var request = fixture.open().send("POST", "shop", "/");
+        dialled.get();
+
+        fixture.tenure.leaseRunning = false;
+        fixture.apps.freeze();
+
+        assertThat(refusal(request.orTimeout(30, SECONDS))).isEqualTo("lease-lapsed");
     }
 
     @Test

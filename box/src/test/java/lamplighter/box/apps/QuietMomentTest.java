@@ -13,9 +13,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What requests meet while their slot is handed over, or their app restarted. */
 @Timeout(60)
@@ -181,6 +184,47 @@ class QuietMomentTest {
         assertStillWaiting(awaitQuiet(true), ofMillis(100));
 
         assertThat(refusal(fixture.get("chat"))).isEqualTo("moving");
+    }
+
+    @Test
+    void requestsThatWaitForTheMoveLeaveTheAppItsPlaces() throws Exception {
+        fixture.maxRequests = 4;
+        fixture.drainTimeout = ofSeconds(55);
+        var _ = fixture.open().send("GET", "chat", "/poll");
+        fixture.nextOpen();
+        assertStillWaiting(awaitQuiet(true), ofSeconds(2));
+
+        var nextPolls = Stream.generate(() -> fixture.send("GET", "chat", "/poll"))
+                .limit(6)
+                .toArray(CompletableFuture<?>[]::new);
+
+        assertStillWaiting(CompletableFuture.anyOf(nextPolls), ofSeconds(2));
+        assertThat(fixture.get("chat").get().statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void noRequestIsLetInJustBeforeTheWaitMustEnd() throws Exception {
+        fixture.drainTimeout = ofSeconds(4);
+        var _ = fixture.open().send("GET", "shop", "/poll/first");
+        fixture.nextOpen();
+        var quiet = awaitQuiet(true);
+        Thread.sleep(2000);
+        var _ = fixture.send("GET", "shop", "/poll/second");
+        Thread.sleep(3000);
+
+        var third = fixture.send("POST", "shop", "/poll/third");
+
+        assertThat(quiet.get()).isTrue();
+        retire().get();
+        assertThat(refusal(third)).isEqualTo("moving");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, 0, true", "9000, 0, false", "9000, 500, true", "1900, 500, false", "9000, 3000, false"})
+    void butOneOfAKindThatIsKnownToEndInTimeIs(long leftMillis, long knownMillis, boolean hasTime) {
+        assertThat(QuietMoment.hasTime(
+                        ofMillis(leftMillis), ofSeconds(10), knownMillis == 0 ? null : ofMillis(knownMillis)))
+                .isEqualTo(hasTime);
     }
 
     @Test
