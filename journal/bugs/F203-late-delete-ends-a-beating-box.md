@@ -10,7 +10,7 @@ ended although every beat of it had landed.
 **Fix.** The delete names the version that the warden marked, and a 412 counts as done. A store that answers 501 gets plain deletes from then on, or its old beats would stay for ever.
 The mark and the newcomer's wait remain, for such stores, for those that ignore the header, and for 0.4.0 wardens.
 
-**Tests.** `AutoscalingTest.aLateDeleteSparesTheBeatOfTheNextBoxOfThatName`, and one each in `S3BucketTest` and `StoreContract`. The simulator's quirk `DELETES_BLINDLY` keeps the old case in campaigns,
+**Tests.** `AutoscalingTest.aLateDeleteSparesTheBeatOfTheNextBoxOfThatName`, and one each in `S3BucketTest` and `StoreContract`. The simulator's quirk `DELETES_BLINDLY` keeps the old case in campaigns, which reach it through the fault `DELETE_OUTLIVES_ITS_BEAT`,
 and `aDeleteThatLandsOnALiveBeatCostsARestartAndNothingElse` holds what happens there.
 
 **Cost.** None expected; not measured.

@@ -22,7 +22,9 @@ public enum CombinedFault implements Fault {
     /** Some boxes and edges lose the bucket and the others, and keep each other. */
     SITE_SPLITS_OFF,
     /** The bucket is away for all, and comes back for one node at a time. */
-    STAGGERED_RETURN;
+    STAGGERED_RETURN,
+    /** The delete of a sealed beat is held up, and the next box of that name has joined by the time that it lands. */
+    DELETE_OUTLIVES_ITS_BEAT;
 
     @Override
     public void strike(FaultSchedule schedule) {
@@ -48,6 +50,18 @@ public enum CombinedFault implements Fault {
             case STAGGERED_RETURN -> {
                 Duration outage = schedule.faultLength(5, 60);
                 machines(schedule).forEach(each -> each.uplink().cut(outage.plus(random.seconds(0, 20))));
+            }
+            case DELETE_OUTLIVES_ITS_BEAT -> {
+                box.kill();
+                schedule.during(Duration.ofSeconds(3), () -> {
+                    Duration delay = schedule.faultLength(20, 70);
+                    Duration faultLength = schedule.faultLength(3, 6);
+                    schedule.liveBoxes()
+                            .forEach(each -> each.uplink().delayRequests("delete beats/", delay, faultLength));
+                    // Wardens keep a sealed beat for two minutes, by the store's clock.
+                    schedule.fleet.store().table().stepClock(Duration.ofMinutes(3));
+                });
+                schedule.later(random.seconds(6, 12), box::start);
             }
             case HEIR_SLEEPS_THROUGH -> {
                 String point = random.oneOf(List.of("get apps/", "put apps/"));
