@@ -3,6 +3,7 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.check.IncarnationHistory;
@@ -83,6 +84,24 @@ class ProbationTest extends Incident {
         cut.isolate(FOR_GOOD);
 
         assertThat(runUntilShopLeaves(cut)).isLessThan(20);
+    }
+
+    @Test
+    void soDoesADrainedOneThoughNotToOneThatIsUnwell() {
+        open(5, 1, 40, Settings.DEFAULT);
+        BoxMachine drained = owner();
+        List<BoxMachine> others = allBut(drained);
+        others.get(0).setHealthy(false);
+        others.subList(2, 4).forEach(box -> complete(fleet.operator().drain(box.name())));
+        for (int crash = 0; crash < 5; crash++) {
+            starveUntilSealed(others.get(1));
+        }
+
+        complete(fleet.operator().drain(drained.name()));
+
+        assertThat(lifeOf(others.get(1)).lastBeat().state()).isEqualTo(BoxState.PROBATION);
+        assertThat(owner()).isEqualTo(others.get(1));
+        everythingIsServed();
     }
 
     private void starveUntilSealed(BoxMachine box) {
