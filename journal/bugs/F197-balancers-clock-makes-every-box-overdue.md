@@ -13,7 +13,7 @@ that the beat itself gives for its sending, which goes by `Date` (`Beats`).
 At a drift of 60 s, a box that took over in an outage of writes still found every beat 34 s old at first sight, and sealed live boxes: in 15 of 30 simulated spells. The thirty writes that end a box's excuse
 must have landed while its beat was known to stand. None was then sealed.
 
-**What is left.** That time lags by up to one poll of the roster. So in a fleet of hundreds, `status` may still call some boxes lapsed under such a drift; that was found by reading. `doctor` names the cause.
+**What is left.** That time lags by up to one poll of the roster. That became [F237](F237-status-calls-boxes-lapsed-under-drift.md). `doctor` names the cause.
 With a drift of over 10 s a beat can look as if it had been put back, and a death is then known after 20 s and not 7.
 
 **Tests.** `BalancersClockTest` and `FleetReportsTest.aBalancerWhoseClockIsFastMakesNoBoxLookLapsed`.

@@ -8,7 +8,7 @@ Two minutes later the slot is still below the floor. By reading, edges then answ
 **Cause.** The owner [writes its own copy back](K15-owner-discards-the-only-copy.md), which lacks the order. A command waits for its fences, but not for a raise. `status` reads no binding of a quiet fleet, so it compares no floor.
 
 **Fix.** After a write-back the box reads its slot's page of the catalog, and gives the order again if a live row's floor has not been reached (`LostFloors`). It looks once more a minute later, for a commit that was still on its way.
-The write-back does not wait for that. A box that dies between the two still leaves the hostname dark, and `status` still compares no floor.
+The write-back does not wait for that. A box that dies between the two still leaves the hostname dark, which [`status` then says](F236-status-compares-no-floor.md).
 
 **Options.** Waiting for the raise before each commit would lengthen the time for which a moving hostname is held. An edge could give the order, but not every edge may write bindings.
 

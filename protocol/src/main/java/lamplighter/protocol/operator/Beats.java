@@ -27,12 +27,19 @@ public record Beats(Session session) {
                         .map(beat -> new Stored(beat, found.modified(), ageOf(beat, found)))));
     }
 
-    /** A balancer's {@code Date} may run ahead of the stamps. The box says by that same clock when it sent the beat, at the earliest. */
-    private static Duration ageOf(Beat beat, GetResult.Found found) {
+    /**
+     * A balancer's {@code Date} may run ahead of the stamps. The roster shows by how much, and the box says by that same clock
+     * when it sent the beat. Each errs towards a greater age.
+     */
+    private Duration ageOf(Beat beat, GetResult.Found found) {
         StoreTime sentAfter = Objects.requireNonNullElse(beat.sentAfter(), found.modified());
         return Spans.max(
                 Duration.ZERO,
-                Spans.min(found.now().since(found.modified()), found.now().since(sentAfter)));
+                Spans.min(
+                        found.now()
+                                .since(found.modified())
+                                .minus(session.rosters().dateLead()),
+                        found.now().since(sentAfter)));
     }
 
     /**

@@ -15,7 +15,7 @@ import lamplighter.protocol.catalog.Row;
  * A binding that its owner has written back may lack an order to rise above a hostname's floor, and no command waits for that
  * one. So it is given again, from the catalog. A catalog that is damaged needs a recovery, which lifts every slot.
  */
-final class LostFloors {
+public final class LostFloors {
     /** The commit that needs the order follows it, and may be a slow one. */
     private static final Duration LOOK_AGAIN = Duration.ofMinutes(1);
 
@@ -47,7 +47,8 @@ final class LostFloors {
                 });
     }
 
-    private static boolean isBelow(Binding binding, long floor) {
+    /** Whether the slot is not above that floor, and has no order to rise above it. */
+    public static boolean isBelow(Binding binding, long floor) {
         Binding.Order order = binding.order();
         return binding.generation() <= floor && (order == null || order.floor() < floor);
     }

@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
 import lamplighter.protocol.calls.RetriedReads;
 import lamplighter.protocol.roster.RosterFollower;
@@ -21,10 +23,13 @@ final class SlotReads {
     /** An owner dates its release by its last read of the roster. */
     private static final Duration DATING_ERROR = Duration.ofSeconds(5);
 
+    /** @param version the one whose body could not be decoded; null if the object was missing, or there were several */
+    private record Loss(StoreTime at, @Nullable ETag version) {}
+
     private final Context context;
     private final RosterFollower follower;
     private final Map<Integer, SeenBinding> seen;
-    private final Map<Integer, StoreTime> lostAt = new HashMap<>();
+    private final Map<Integer, Loss> losses = new HashMap<>();
     private boolean foundRollback;
 
     /** @param seen the newest version of each binding that this box has seen since the last recovery */
@@ -43,7 +48,7 @@ final class SlotReads {
     }
 
     boolean isLost(int slot) {
-        return lostAt.containsKey(slot);
+        return losses.containsKey(slot);
     }
 
     boolean hasFoundRollback() {
@@ -58,25 +63,31 @@ final class SlotReads {
     @Nullable
     Binding check(int slot, GetResult.@Nullable Found found) {
         Binding binding = decode(slot, found);
+        ETag version = found == null ? null : found.tag();
+        Loss loss = losses.get(slot);
         if (binding == null) {
-            if (lostAt.putIfAbsent(slot, follower.storeNow()) == null) {
+            if (loss == null) {
+                losses.put(slot, new Loss(follower.storeNow(), version));
                 context.report(
                         Event.SLOT_DAMAGED,
                         lossOf(slot, found) + ", so its hostnames are not served; run 'lamplighter recover'");
                 follower.poll();
+            } else if (!Objects.equals(version, loss.version())) {
+                losses.put(slot, new Loss(loss.at(), null));
             }
             return null;
         }
         SeenBinding known = seen.get(slot);
         String how = known == null ? null : known.beliedBy(SeenBinding.of(binding));
-        StoreTime lost = lostAt.get(slot);
         if (how != null) {
             wentBack(slot, how);
             return null;
-        } else if (lost != null && lost.since(binding.since()).compareTo(DATING_ERROR) > 0) {
+        } else if (loss != null
+                && !Objects.equals(version, loss.version()) // Or nothing was lost, and only the reply was garbled.
+                && loss.at().since(binding.since()).compareTo(DATING_ERROR) > 0) {
             return null; // It may be an old copy. An owner that writes its own back then releases it.
         }
-        lostAt.remove(slot);
+        losses.remove(slot);
         wrote(binding);
         return binding;
     }

@@ -17,6 +17,7 @@ import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.time.LocalTick;
+import lamplighter.protocol.time.Spans;
 import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class RosterFollower {
 
     private StoreTime storeNow = new StoreTime(0);
     private StoreTime lastRead = new StoreTime(0);
+    private Duration dateLead = Duration.ZERO;
 
     private LocalTick readBegan = LocalTick.LONG_AGO;
     private LocalTick readAt = LocalTick.LONG_AGO;
@@ -113,6 +115,14 @@ public final class RosterFollower {
     /** The store's clock in its latest reply. For records and messages, never for a decision. */
     public StoreTime storeNow() {
         return storeNow;
+    }
+
+    /**
+     * How far at least the time in the store's replies runs ahead of its stamps, as when a balancer writes {@code Date}. The
+     * progress mark has the one, and the roster's stamp the other. For reports, never for a decision.
+     */
+    public Duration dateLead() {
+        return dateLead;
     }
 
     /**
@@ -327,6 +337,7 @@ public final class RosterFollower {
         if (!progress.equals(mark.mark())) {
             mark = progress.seen(context.now(), storeNow, lastReadBegan);
         }
+        dateLead = Spans.max(Duration.ZERO, progress.at().since(at).minus(StoreTime.GRAIN));
         DamageReport evidence = head == null ? rememberedAgainst(read) : null;
         head = read;
         tag = newTag;

@@ -22,6 +22,7 @@ import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.status.Status;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,10 @@ public final class Operator {
 
     public Command evict(String box) {
         return run("evict " + box, context -> Draining.evict(context, box, DRAIN_LIMIT, Progress.NONE));
+    }
+
+    public Command status(Consumer<Status> report) {
+        return run("status", context -> Status.read(context, Progress.NONE).thenAccept(report));
     }
 
     public Command confirmDown(List<String> boxes) {

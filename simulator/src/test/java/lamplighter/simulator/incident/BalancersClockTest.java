@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.bucket.BucketHealth.Access;
 import lamplighter.protocol.bucket.Failure;
+import lamplighter.protocol.operator.status.BoxReport;
+import lamplighter.protocol.time.Spans;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,5 +38,22 @@ class BalancersClockTest extends Incident {
 
         dead.start();
         assertThat(runUntil(() -> history.roster().named(dead.name()) != null)).isLessThan(15);
+    }
+
+    /** Most of its boxes read the roster seldom, and so date their beats early. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void statusCallsOnlyTheDeadLapsedInALargeFleet(int lease) {
+        settle(600, 0, 600, lease(lease));
+        fleet.store().table().setDateAhead(seconds(30));
+        runFor(10);
+
+        for (int look = 0; look < 10; look++) {
+            assertThat(status().boxes()).extracting(BoxReport::state).containsOnly("serving");
+        }
+
+        fleet.boxes().forEach(Machine::powerOff);
+        runFor(Spans.seconds(history.roster().timings().lease()) + 2);
+        assertThat(status().boxes()).extracting(BoxReport::state).containsOnly("lapsed");
     }
 }

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.placement.Wardens;
 import lamplighter.protocol.roster.Member;
@@ -118,6 +119,12 @@ abstract class Incident {
     void complete(Command command) {
         runUntil(command::isOver);
         assertThat(command.succeeded()).as("the command succeeded").isTrue();
+    }
+
+    Status status() {
+        var status = new CompletableFuture<Status>();
+        complete(fleet.operator().status(status::complete));
+        return status.join();
     }
 
     void everythingIsServed() {

@@ -7,6 +7,7 @@ import java.util.List;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -73,6 +74,50 @@ class LostBindingTest extends Incident {
     }
 
     @Test
+    void statusNamesSuchAHostnameIfTheOwnerDiesAsItWritesBack() {
+        complete(fleet.operator().add(List.of(new Assignment("moved.example", "later")), false));
+        runFor(10);
+        BoxMachine owner = owner();
+        owner.uplink().delayRequests("get apps/", seconds(4), seconds(5));
+        complete(fleet.operator().add(List.of(new Assignment("moved.example", SHOP)), true));
+        assertThat(status().allServed()).as("the order is on its way").isTrue();
+        owner.uplink().delayRequests("get catalog", FOR_GOOD, FOR_GOOD);
+        fleet.store().table().lose(Binding.key(slot));
+        runUntil(() -> count(Event.SLOT_RESTORED) > 0);
+        owner.powerOff();
+        runFor(120);
+        assertThat(shop().generation())
+                .isLessThanOrEqualTo(history.catalog().row("moved.example").floor());
+
+        Status status = status();
+        assertThat(status.allServed()).isFalse();
+        assertThat(status.darkHostnames()).isOne();
+        assertThat(status.examples().getFirst().row().hostname()).isEqualTo("moved.example");
+        assertThat(status.examples().getFirst().whyDark()).contains("lamplighter recover");
+
+        fleet.operator().recover(_ -> {});
+        runUntil(() -> !fleet.operator().isRecovering());
+        everythingIsServed();
+        runFor(10);
+        assertThat(status().allServed()).isTrue();
+    }
+
+    @Test
+    void aVersionThatWasOnlyGarbledOnItsWayIsClaimed() {
+        runFor(10);
+        StoredObject sound = fleet.store().table().peek(Binding.key(slot));
+        owner().powerOff();
+        garble();
+        runUntil(() -> count(Event.SLOT_DAMAGED) > 0);
+
+        fleet.store().table().putBack(Binding.key(slot), sound);
+        runFor(40);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(shopsCount()).isEqualTo(confirmed);
+    }
+
+    @Test
     void anOwnerThatHasBeenReplacedDoesNot() {
         BoxMachine first = owner();
         first.pause(seconds(30));
@@ -85,19 +130,32 @@ class LostBindingTest extends Incident {
         assertThat(fleet.store().table().peek(Binding.key(slot))).isNull();
     }
 
-    @Test
-    void anOldCopyThatIsPutInItsPlaceIsNotClaimed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldCopyThatIsPutInItsPlaceIsNotClaimed(boolean garbled) {
         runFor(10);
         StoredObject earlier = fleet.store().table().peek(Binding.key(slot));
         post();
         owner().powerOff();
-        fleet.store().table().lose(Binding.key(slot));
+        if (garbled) {
+            garble();
+        } else {
+            fleet.store().table().lose(Binding.key(slot));
+        }
         runUntil(() -> count(Event.SLOT_DAMAGED) > 0);
 
         fleet.store().table().putBack(Binding.key(slot), earlier);
         runFor(40);
 
         assertThat(fleet.boxes()).noneMatch(this::serves);
+    }
+
+    /** Replies have the right tag, and another body. */
+    private void garble() {
+        StoredObject sound = fleet.store().table().peek(Binding.key(slot));
+        fleet.store()
+                .table()
+                .putBack(Binding.key(slot), new StoredObject(new byte[] {'{'}, sound.tag(), sound.modified()));
     }
 
     private void nothingIsLost() {

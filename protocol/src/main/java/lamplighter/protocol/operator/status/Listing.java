@@ -3,6 +3,7 @@ package lamplighter.protocol.operator.status;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import lamplighter.protocol.Context;
@@ -28,17 +29,23 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
                 context,
                 session -> catalog(session)
                         .thenCompose(catalog -> session.rosterEvenIfHalted()
-                                .thenCompose(_ -> OwnerSurvey.begin(session, progress))
-                                .thenCompose(survey -> survey.resolve(Integer.MAX_VALUE)
-                                        .thenApply(_ -> new Listing(entries(catalog, survey), survey.boxes())))));
+                                .thenCompose(_ -> UnmetFloors.find(session, catalog, progress))
+                                .thenCompose(unmet -> OwnerSurvey.begin(session, progress)
+                                        .thenCompose(survey -> survey.resolve(Integer.MAX_VALUE)
+                                                .thenApply(_ -> new Listing(
+                                                        entries(catalog, survey, unmet), survey.boxes()))))));
     }
 
-    private static List<Entry> entries(Catalog catalog, OwnerSurvey survey) {
+    private static List<Entry> entries(Catalog catalog, OwnerSurvey survey, Set<Row> unmet) {
         return Stream.concat(catalog.rows().filter(Row::isLive), catalog.moving().stream())
                 .sorted(Row.BY_KEY)
-                .map(row -> new Entry(
-                        row, row.isLive() ? requireNonNull(survey.slotStatus(row.slot())) : SlotStatus.moving(row)))
+                .map(row -> new Entry(row, row.isLive() ? statusOf(row, survey, unmet) : SlotStatus.moving(row)))
                 .toList();
+    }
+
+    private static SlotStatus statusOf(Row live, OwnerSurvey survey, Set<Row> unmet) {
+        SlotStatus slotStatus = requireNonNull(survey.slotStatus(live.slot()));
+        return !slotStatus.isDark() && unmet.contains(live) ? SlotStatus.belowFloor() : slotStatus;
     }
 
     /** The app of every hostname, in alphabetical order. One that is moving has the app that it is going to, unless it is being removed. */

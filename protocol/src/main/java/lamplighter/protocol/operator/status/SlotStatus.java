@@ -74,6 +74,10 @@ public record SlotStatus(
         return new SlotStatus(member, "", null, beat.load().apps());
     }
 
+    static SlotStatus belowFloor() {
+        return dark("the bucket has lost the order that raises its generation; run 'lamplighter recover'", null);
+    }
+
     static SlotStatus moving(Row row) {
         return dark("it is being given to app " + row.movingTo() + "; if that lasts, repeat the command", null);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ import lamplighter.protocol.time.StoreTime;
 
 /**
  * Whether every hostname has exactly one live owner. It reads the catalog as a new edge would, and so meets the same damage. A quiet
- * fleet costs one more read per box, and no binding.
+ * fleet costs one more read per box, and no binding but those of {@link UnmetFloors}.
  *
  * @param hostnames those that are live, and those between two apps
  * @param darkHostnames a lower bound if some slots are unread
@@ -54,8 +55,9 @@ public record Status(
             return names.handle((_, _) -> true)
                     .thenCompose(_ -> session.rosterEvenIfHalted())
                     .thenCompose(_ -> names)
-                    .thenCompose(catalog -> OwnerSurvey.begin(session, progress)
-                            .thenCompose(survey -> round(session, survey, catalog, catalog)));
+                    .thenCompose(catalog -> UnmetFloors.find(session, catalog, progress)
+                            .thenCompose(unmet -> OwnerSurvey.begin(session, progress)
+                                    .thenCompose(survey -> round(session, survey, catalog, catalog, unmet))));
         });
     }
 
@@ -73,7 +75,7 @@ public record Status(
     }
 
     private static CompletableFuture<Status> round(
-            Session session, OwnerSurvey survey, Catalog earlier, Catalog names) {
+            Session session, OwnerSurvey survey, Catalog earlier, Catalog names, Set<Row> unmet) {
         return survey.resolve(ROUND).thenCompose(_ -> {
             var dark = new HashMap<Integer, SlotStatus>();
             for (int slot = 0; slot < survey.roster().slots(); slot++) {
@@ -86,12 +88,17 @@ public record Status(
             return session.catalogs().pages(earlier, pages, null).thenCompose(catalog -> {
                 List<Row> rows = catalog.liveIn(dark.keySet());
                 if (rows.isEmpty() && survey.doubtful() > 0) {
-                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, names));
+                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, names, unmet));
                 }
                 List<Row> moving = names.moving();
-                List<Listing.Entry> examples = Stream.concat(
+                List<Row> belowFloor = unmet.stream()
+                        .filter(row -> !dark.containsKey(row.slot()))
+                        .toList();
+                List<Listing.Entry> examples = Stream.of(
                                 rows.stream().map(row -> new Listing.Entry(row, requireNonNull(dark.get(row.slot())))),
-                                moving.stream().map(row -> new Listing.Entry(row, SlotStatus.moving(row))))
+                                moving.stream().map(row -> new Listing.Entry(row, SlotStatus.moving(row))),
+                                belowFloor.stream().map(row -> new Listing.Entry(row, SlotStatus.belowFloor())))
+                        .flatMap(entries -> entries)
                         .limit(EXAMPLES)
                         .toList();
                 return completedFuture(new Status(
@@ -99,7 +106,7 @@ public record Status(
                         catalog.head(),
                         survey.boxes(),
                         names.head().hostnames() + moving.size(),
-                        rows.size() + (long) moving.size(),
+                        rows.size() + (long) moving.size() + belowFloor.size(),
                         survey.moving(),
                         survey.doubtful(),
                         examples,
