@@ -134,7 +134,7 @@ final class AppOptions {
      *
      * @param onLoopback whether the box, its edges and its bucket can only be on this machine
      */
-    Optional<RunnerSettings> runner(String box, String identity, BooleanSupplier onLoopback, boolean allowLateFreeze)
+    Optional<RunnerSettings> runner(String box, String identity, BooleanSupplier onLoopback)
             throws IOException {
         if (Stream.of(command != null, driver != null, demo)
                         .filter(given -> given)
@@ -175,7 +175,6 @@ final class AppOptions {
                 identity,
                 appUser,
                 cgroup,
-                !allowLateFreeze && RunnerSettings.isInContainer(),
                 // Cgroups have weights of their own. A driver's guard has an ordinary session until it freezes.
                 command != null && cgroup == null ? Priority.raiseAgent() : Priority.belowAgent(),
                 environment(box, appUser == null || appUser.isRoot()),

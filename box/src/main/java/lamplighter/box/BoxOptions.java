@@ -127,9 +127,11 @@ final class BoxOptions {
             if (healthInterval.isZero()) {
                 throw new IllegalArgumentException("--health-interval must be more than zero");
             }
-            Optional<RunnerSettings> runner = apps.runner(name, identity(), this::isOnLoopback, allowLateFreeze);
+            Optional<RunnerSettings> runner = apps.runner(name, identity(), this::isOnLoopback);
             wakes.check(runner.isPresent());
-            runner.ifPresent(this::checkFence);
+            if (runner.isPresent() && !allowLateFreeze) {
+                checkFence(runner.get());
+            }
             makeDataFolder();
             return runner;
         } catch (IllegalArgumentException e) {
@@ -150,13 +152,18 @@ final class BoxOptions {
                         .allMatch(address -> address != null && address.isLoopbackAddress());
     }
 
-    private void checkFence(RunnerSettings runner) {
-        if (!allowLateFreeze && runner.cgroup() == null && !Priority.canRaiseGuard()) {
+    private void checkFence(RunnerSettings runner) throws IOException {
+        if (runner.mayOutliveContainer()) {
+            throw new IllegalArgumentException("This box is in a container. If that were killed, nothing would stop the"
+                    + " apps that its driver had started outside, and two copies of each would run. Run the box on the"
+                    + " machine itself. If the driver starts apps only inside, add --allow-late-freeze");
+        }
+        if (runner.cgroup() == null && !Priority.canRaiseGuard()) {
             throw new IllegalArgumentException("Busy apps could keep this box's guard from freezing them in time, and"
                     + " two copies of an app would run. Run the box as root with CAP_SYS_NICE, or under the shipped"
                     + " systemd unit. For a trial, add --allow-late-freeze");
         }
-        if (!allowLateFreeze && runner.mayLoseProcesses()) {
+        if (runner.mayLoseProcesses()) {
             throw new IllegalArgumentException(
                     "Without seccomp filters, a process could leave its app and run on beside"
                             + " the next copy. Run the box under the shipped systemd unit. For a trial, add --allow-late-freeze");

@@ -81,24 +81,16 @@ final class DriverRunner implements Runner {
         }
         lastResort.add(run.app());
         DriverRun state = track(run);
-        state.start(address -> started(run, state, address));
+        state.start(address -> started(run, address));
         if (!patrolling) {
             patrolling = true;
             scheduler.after(PATROL_GAP, this::patrol);
         }
     }
 
-    private void started(Run run, DriverRun state, String address) {
-        Optional<ListeningSocket> socket = ListeningSocket.at(address);
-        if (settings.keepsAppsInContainer()
-                && socket.filter(ListeningSocket::isHeldHere).isEmpty()) {
-            state.kill(
-                    "it listens outside the box's container, and would run on beside its next copy if that were killed."
-                            + " Run the box outside any container, or for a trial add --allow-late-freeze");
-            return;
-        }
+    private void started(Run run, String address) {
         if (address.equals("127.0.0.1:" + run.port())) {
-            socket.ifPresent(first -> hasFirstSocket.put(
+            ListeningSocket.on(run.port()).ifPresent(first -> hasFirstSocket.put(
                     run.id(), () -> ListeningSocket.on(run.port()).equals(Optional.of(first))));
         }
         listener.started(run.id(), address);

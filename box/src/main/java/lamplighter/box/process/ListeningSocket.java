@@ -24,21 +24,6 @@ record ListeningSocket(String inode, String uid) {
         return find("/proc/net/tcp", port).or(() -> find("/proc/net/tcp6", port));
     }
 
-    /** For {@code HOST:PORT}, whatever the host. */
-    static Optional<ListeningSocket> at(String address) {
-        String port = address.substring(address.lastIndexOf(':') + 1);
-        return port.matches("[0-9]{1,5}") ? on(Integer.parseInt(port)) : Optional.empty();
-    }
-
-    /** Whether it is held by any process of our PID namespace. */
-    boolean isHeldHere() {
-        try {
-            return ProcessStat.allIds().stream().anyMatch(this::mayBeHeldBy);
-        } catch (IOException e) {
-            return false;
-        }
-    }
-
     /** Listeners come first in the table, so the connections, which may be very many, are not read. */
     private static Optional<ListeningSocket> find(String table, int port) {
         String suffix = ":%04X".formatted(port);

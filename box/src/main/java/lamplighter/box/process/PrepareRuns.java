@@ -35,7 +35,6 @@ public final class PrepareRuns {
                 apps.identity() + "/prepare",
                 apps.user(),
                 null,
-                false,
                 apps.appNice(),
                 apps.environment(),
                 apps.startTimeoutMillis(),

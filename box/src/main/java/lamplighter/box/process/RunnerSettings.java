@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity tells this box from every other on the machine, and survives restarts
  * @param cgroup the folder under which each run gets a cgroup; null if none was delegated to the box
- * @param keepsAppsInContainer whether a driver's app must share the box's PID namespace, whose end also ends guard and switch
  * @param appNice from {@link Priority}
  * @param environment what every app and every call of the driver gets
  */
@@ -28,7 +27,6 @@ public record RunnerSettings(
         String identity,
         @Nullable AppUser user,
         @Nullable String cgroup,
-        boolean keepsAppsInContainer,
         int appNice,
         Map<String, String> environment,
         long startTimeoutMillis,
@@ -51,9 +49,15 @@ public record RunnerSettings(
         return user == null ? List.of() : user.commandLine(life, MarkedProcesses.groupOf(identity), program);
     }
 
-    /** Whether this process is in any PID namespace but the machine's own, which has a fixed number. */
-    public static boolean isInContainer() throws IOException {
-        return !Files.readSymbolicLink(Path.of("/proc/self/ns/pid")).toString().equals("pid:[4026531836]");
+    /** Whether the apps could outlive agent, guard and switch, which all end when their container is killed. */
+    public boolean mayOutliveContainer() throws IOException {
+        return kind == Kind.DRIVER && !(isMachines("pid:[4026531836]") && isMachines("cgroup:[4026531835]"));
+    }
+
+    /** The machine's own namespaces have fixed numbers. A kernel may lack a kind of them. */
+    private static boolean isMachines(String namespace) throws IOException {
+        Path ours = Path.of("/proc/self/ns", namespace.substring(0, namespace.indexOf(':')));
+        return !Files.isSymbolicLink(ours) || Files.readSymbolicLink(ours).toString().equals(namespace);
     }
 
     /** Whether nothing but a {@link MarkLock} keeps a process of an app from getting away. */

@@ -49,7 +49,6 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
                 folder + box,
                 null,
                 null,
-                false,
                 Priority.belowAgent(),
                 environment(""),
                 20_000,

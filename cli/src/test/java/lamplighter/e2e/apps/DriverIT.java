@@ -325,27 +325,19 @@ class DriverIT {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aBoxInAContainerRunsOnlyAppsThatWouldEndWithIt(boolean inside) throws Exception {
-        var container = List.of(
-                "env", "-u", "LAMPLIGHTER_ALLOW_LATE_FREEZE", "unshare", "--pid", "--kill-child", "--mount-proc");
-        assumeTrue(
-                new ProcessBuilder("unshare", "-pf", "--mount-proc", "true")
-                                .start()
-                                .waitFor()
-                        == 0,
-                "no namespace can be made");
-        try (var outside = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Daemon box = startBox(
-                    container, inside ? "" : "[ $1 = start ] && echo 127.0.0.1:" + outside.getLocalPort() + " && exit");
+    @ValueSource(strings = {"unshare --pid --kill-child --mount-proc", "unshare --cgroup"})
+    void aBoxInAContainerCallsItsDriverOnlyIfAskedTo(String container) throws Exception {
+        assumeTrue(new ProcessBuilder("/bin/sh", "-c", container + " true").start().waitFor() == 0, "no namespace can be made");
 
-            edge.awaitReply(
-                    "shop.test",
-                    reply -> inside ? reply.statusCode() == 200 : reply.body().contains("app-failed"));
+        Daemon refused = startBox(List.of(("env -u LAMPLIGHTER_ALLOW_LATE_FREEZE " + container).split(" ", -1)), "touch called");
 
-            assertThat(box.log().contains("listens outside the box's container"))
-                    .isNotEqualTo(inside);
-        }
+        await().atMost(PATIENCE).until(() -> !refused.process().isAlive() || Files.exists(dir.resolve("called")));
+        assertThat(dir.resolve("called")).doesNotExist();
+        assertThat(refused.process().exitValue()).isEqualTo(2);
+        assertThat(refused.log()).contains("This box is in a container");
+
+        startBox(List.of(container.split(" ", -1)), "");
+        edge.served("shop.test");
     }
 
     @Test
