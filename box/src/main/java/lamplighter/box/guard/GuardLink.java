@@ -53,6 +53,8 @@ public final class GuardLink {
 
     private static final Duration DUE_AFTER_LEASE = Duration.ofSeconds(2);
 
+    private static final Duration LONGEST_FREEZE_RIDING = FreezeTiming.toFreeze(FreezeTiming.MOST_RUNS_RIDING);
+
     private final Process process;
     private final GuardPipe<ToGuard> pipe;
     private final @Nullable RunnerSettings runner;
@@ -136,16 +138,15 @@ public final class GuardLink {
     public Duration wantedFreezeTime() {
         ToAgent.Outlook now = outlook;
         // Just after ride-out has been turned on, more apps may run than fit. It then waits until enough of them sleep.
-        boolean fits = now.freezeMillis()
-                <= FreezeTiming.toFreeze(FreezeTiming.MOST_RUNS_RIDING).toMillis();
+        boolean fits = now.freezeMillis() <= LONGEST_FREEZE_RIDING.toMillis();
         return driverRidesOut && fits ? FreezeTiming.WANTED_RIDING : Duration.ofMillis(now.wantedMillis());
     }
 
     /** A beat has been stored whose lease was made for that {@link #wantedFreezeTime}. */
     public void roomStated(Duration wanted) {
         if (runner != null && runner.kind() == RunnerSettings.Kind.DRIVER) {
-            // A box that rides out outages takes no more apps than its lease always has room for.
-            pipe.send(new ToGuard.Room((driverRidesOut ? Timings.LONGEST_LEASE : wanted).toMillis()));
+            // A box that rides out outages takes no more apps and starts than its lease always has room for.
+            pipe.send(new ToGuard.Room((driverRidesOut ? GuardedApps.roomFor(LONGEST_FREEZE_RIDING) : wanted).toMillis()));
         }
     }
 

@@ -204,21 +204,25 @@ final class GuardedApps implements Runner.Listener {
         // Without the room, the start would shorten the outage that all the others serve through.
         boolean fits = wantedFor(needed).toMillis() <= room.toMillis()
                 && scheduler.now().plus(Spans.times(needed, ROOM_TO_START)).isBefore(leaseEnd);
-        return running.size() < runner.mostRuns() && (fits || needed.compareTo(runner.freezeTime(running.size())) <= 0);
+        return needed.compareTo(runner.longestFreezeTime()) <= 0 && (fits || needed.compareTo(runner.freezeTime(running.size())) <= 0);
+    }
+
+    /** For a runner that needs longer than it does with no runs. */
+    static Duration roomFor(Duration freezeTime) {
+        return Spans.times(freezeTime, ROOM_WANTED);
     }
 
     private Duration wantedFor(Duration freezeTime) {
-        return freezeTime.compareTo(runner.freezeTime(0)) > 0 ? Spans.times(freezeTime, ROOM_WANTED) : freezeTime;
+        return freezeTime.compareTo(runner.freezeTime(0)) > 0 ? roomFor(freezeTime) : freezeTime;
     }
 
     private void report() {
-        int most = runner.mostRuns();
         int runs = running.size() + waiting.size();
         Duration lead = runner.freezeTime(running.size());
         // One more than there are, since a lease cannot grow in an outage.
-        Duration forAll = runner.freezeTime(Math.max(running.size(), Math.min(most, runs + 1)));
+        Duration forAll = Spans.max(lead, Spans.min(runner.longestFreezeTime(), runner.freezeTime(runs + 1)));
         Duration wanted = Spans.max(wantedFor(forAll), lead.plus(runner.thawTime()));
-        var now = new ToAgent.Outlook(lead.toMillis(), wanted.toMillis(), most, frozen && runs > 0, runner.trouble());
+        var now = new ToAgent.Outlook(lead.toMillis(), wanted.toMillis(), runner.mostRuns(), frozen && runs > 0, runner.trouble());
         if (!now.equals(outlook)) {
             outlook = now;
             outlooks.accept(now);

@@ -90,10 +90,11 @@ final class DeadMansSwitch {
      * The calls that were under way are in the guard's process group, and end first. A daemon may still finish a start
      * that one of them began, so the list must stay empty for a while. The guard names the apps as they come and go,
      * because a listing, like a kill, may take longer than the lease has left. The newest are frozen first, since a guard
-     * that died in mid-freeze began with the oldest.
+     * that died in mid-freeze began with the oldest. Those that were starting are frozen over and over, until they must
+     * have appeared.
      */
     private static final String KILL_LISTED = """
-            driver=$3 guard=$4 at_once=$5 freezing=$6
+            driver=$3 guard=$4 at_once=$5 freezing=$6 late_start=$7
             set -f
             each() {
               calls=0
@@ -103,16 +104,34 @@ final class DeadMansSwitch {
               done
               wait
             }
-            apps=
-            while read -r change name; do
+            others_among() {
               others=
-              for app in $apps; do [ "$app" = "$name" ] || others="$others $app"; done
+              for app; do [ "$app" = "$name" ] || others="$others $app"; done
+            }
+            read_clock() {
+              read -r now _ </proc/uptime
+              now=${now%.*}${now#*.}0
+            }
+            apps= starts=
+            while read -r change name; do
+              others_among $starts
+              [ "$change" = + ] && starts="$name $others" || starts=$others
+              [ "$change" = started ] && continue
+              others_among $apps
               [ "$change" = + ] && apps="$name $others" || apps=$others
             done
             kill -KILL "-$guard"
+            read_clock
+            appeared=$((now + late_start))
             printf "$freezing" >/proc/self/comm
             each freeze 2 "$at_once"
             printf sh >/proc/self/comm
+            apps=$starts
+            while [ -n "$apps" ] && [ "$now" -le "$appeared" ]; do
+              sleep 0.1
+              read_clock
+              each freeze 2 "$at_once"
+            done
             empty=0 passes=0
             while [ $empty -lt 4 ] && [ $((passes += 1)) -le 120 ]; do
               apps=$(timeout -s KILL 10 "$driver" list) && [ -z "$apps" ] && empty=$((empty + 1)) || empty=0
@@ -168,7 +187,8 @@ final class DeadMansSwitch {
                 settings.program(),
                 guard,
                 Integer.toString(FreezeTiming.ROUND),
-                FREEZING);
+                FREEZING,
+                Long.toString(DriverRun.LATE_START.toMillis()));
         Map<String, String> environment = lastResort.command.environment();
         String ownPath = environment.get("PATH");
         environment.putAll(settings.environment());
@@ -187,10 +207,14 @@ final class DeadMansSwitch {
         }
     }
 
-    /** For a driver's switch, once it is armed. */
+    /** For a driver's switch, once it is armed, and before the app's start. */
     void add(String app) {
         apps.add(app);
         tell("+ " + app);
+    }
+
+    void hasStarted(String app) {
+        tell("started " + app);
     }
 
     void remove(String app) {

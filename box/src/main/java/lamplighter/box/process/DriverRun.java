@@ -63,6 +63,7 @@ final class DriverRun {
     /** Whether {@code freeze} has been called since the app last may have run, with success or not. */
     private boolean frozen;
 
+    private boolean hasStarted;
     private boolean freezeFailed;
     private boolean freezeWasPrompt;
     private boolean mayHaveAppeared;
@@ -94,6 +95,11 @@ final class DriverRun {
         return isWanted() && inFlight == null && !frozen && due() == null;
     }
 
+    /** Until then, a daemon may bring the app about after its first freeze. */
+    boolean hasStarted() {
+        return hasStarted;
+    }
+
     /** Whether only a kill can stop it from running. */
     boolean freezeFailed() {
         return freezeFailed;
@@ -113,7 +119,10 @@ final class DriverRun {
         abortCall = box.driver().start(app, environment, box.settings().startTimeout(), then(outcome -> {
             switch (outcome) {
                 case Done(List<String> lines) when lines.isEmpty() -> kill("the driver's start printed no address");
-                case Done(List<String> lines) -> started.accept(lines.getLast());
+                case Done(List<String> lines) -> {
+                    hasStarted = true;
+                    started.accept(lines.getLast());
+                }
                 case Failed(String cause) -> {
                     startWasCut();
                     kill(cause);

@@ -89,6 +89,7 @@ final class DriverRunner implements Runner {
     }
 
     private void started(Run run, String address) {
+        lastResort.hasStarted(run.app());
         if (address.equals("127.0.0.1:" + run.port())) {
             ListeningSocket.on(run.port()).ifPresent(first -> hasFirstSocket.put(
                     run.id(), () -> ListeningSocket.on(run.port()).equals(Optional.of(first))));
@@ -295,7 +296,13 @@ final class DriverRunner implements Runner {
 
     @Override
     public Duration freezeTime(int runs) {
-        return FreezeTiming.toFreeze(runs);
+        long started = states.values().stream().filter(DriverRun::hasStarted).count();
+        return FreezeTiming.toFreeze(runs, runs - (int) started);
+    }
+
+    @Override
+    public Duration longestFreezeTime() {
+        return FreezeTiming.toFreeze(FreezeTiming.MOST_RUNS);
     }
 
     @Override

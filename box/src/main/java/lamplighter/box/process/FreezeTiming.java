@@ -5,7 +5,7 @@ import lamplighter.protocol.membership.Lease;
 
 /**
  * How long a driver may need to freeze the apps. They are frozen in rounds, and a round is allowed what the driver's
- * contract allows each call. So the time depends on the number of apps alone, and is known before one more starts.
+ * contract allows each call. So the time depends only on the numbers of apps and of starts, and is known before one more starts.
  */
 public final class FreezeTiming {
     static final Duration CALL_LIMIT = Duration.ofSeconds(1);
@@ -27,9 +27,17 @@ public final class FreezeTiming {
 
     private FreezeTiming() {}
 
-    /** As {@link Runner#freezeTime}. One round more is for the dead man's switch to take over from a guard that stalls or dies. */
+    /** While no more than a round of them is starting. */
     public static Duration toFreeze(int runs) {
-        int rounds = Math.max(ROUNDS_OF_A_LATE_START, Math.ceilDiv(runs, ROUND)) + 1;
+        return toFreeze(runs, 0);
+    }
+
+    /**
+     * As {@link Runner#freezeTime}. All runs are frozen, and then the starts among them again. That takes one round at
+     * least, which is also for the dead man's switch to take over from a guard that stalls or dies.
+     */
+    static Duration toFreeze(int runs, int starts) {
+        int rounds = Math.max(ROUNDS_OF_A_LATE_START, Math.ceilDiv(runs, ROUND)) + Math.max(1, Math.ceilDiv(starts, ROUND));
         return CALL_LIMIT.multipliedBy(rounds).minus(Lease.STOP_MARGIN);
     }
 }

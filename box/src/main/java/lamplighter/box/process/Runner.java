@@ -1,6 +1,7 @@
 package lamplighter.box.process;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.function.Consumer;
 import lamplighter.protocol.time.LocalTick;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +54,16 @@ public interface Runner {
     /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */
     void killLeftovers(Runnable done);
 
-    /** How long before the box stops serving a freeze of so many runs must begin, as things stand. The lease itself runs a little longer still. */
+    /**
+     * How long before the box stops serving a freeze of so many runs must begin, as things stand. Those that it does not
+     * have yet count as starting. The lease itself runs a little longer still.
+     */
     Duration freezeTime(int runs);
+
+    /** The most of that which the longest lease has room for. */
+    default Duration longestFreezeTime() {
+        return ChronoUnit.FOREVER.getDuration();
+    }
 
     /** How many runs it can freeze within the longest lease. */
     default int mostRuns() {

@@ -89,6 +89,24 @@ class GuardedAppsTest {
     }
 
     @Test
+    void noMoreStartAndNoMoreIsAskedForThanTheLongestLeaseHasRoomFor() {
+        var clock = new StoppedClock();
+        var runner = new SlowRunner();
+        runner.perRun = Duration.ofSeconds(1);
+        runner.longest = Duration.ofSeconds(2);
+        var wanted = new AtomicLong();
+        var apps = new GuardedApps(clock, _ -> runner, runner, outlook -> wanted.set(outlook.wantedMillis()));
+        apps.leaseEnds(clock.now().plus(Duration.ofHours(1)));
+
+        for (int run = 1; run <= 3; run++) {
+            apps.start(new Run(run, "app" + run, run, List.of(), Map.of()));
+        }
+
+        assertThat(runner.started).containsExactly(1, 2);
+        assertThat(wanted).hasValue(2800);
+    }
+
+    @Test
     void runnerHearsThatAFreezeIsNearOnlyWhileTheRenewalIsLate() {
         var clock = new StoppedClock();
         var runner = new SlowRunner();
@@ -133,6 +151,7 @@ class GuardedAppsTest {
     private static final class SlowRunner implements Runner, Runner.Listener {
         volatile Duration freezeTime = Duration.ZERO;
         volatile Duration perRun = Duration.ZERO;
+        volatile Duration longest = Duration.ofDays(1);
         volatile boolean frozen;
         volatile boolean freezeNear;
         final List<Integer> started = new CopyOnWriteArrayList<>();
@@ -153,6 +172,11 @@ class GuardedAppsTest {
         @Override
         public Duration freezeTime(int runs) {
             return freezeTime.plus(perRun.multipliedBy(runs));
+        }
+
+        @Override
+        public Duration longestFreezeTime() {
+            return longest;
         }
 
         @Override

@@ -158,6 +158,27 @@ class GuardedDriverTest {
     }
 
     @Test
+    void eachRoundOfStartsHasItsOwnTimeForThatSecondFreeze() throws Exception {
+        before("start", "until [ -e go ]; do sleep 0.5; done");
+        fixture.tell(guard -> guard.setRoom(ofMillis(2750)));
+        int apps = FreezeTiming.ROUND + 1;
+        for (int run = 1; run <= apps; run++) {
+            fixture.start(run, "app" + run);
+        }
+        eventually("a round has begun", () -> calls().size() >= FreezeTiming.ROUND);
+        assertThat(fixture.outlook.freezeMillis()).isEqualTo(2750);
+        assertThat(fixture.outlook.wantedMillis()).isEqualTo(5250);
+        assertThat(calls()).doesNotContain("start app" + apps);
+
+        fixture.tell(guard -> guard.setRoom(ofMillis(5250)));
+        eventually("the next has begun", () -> calls().contains("start app" + apps));
+        eventually("the freeze comes a round sooner", () -> fixture.outlook.freezeMillis() == 3750);
+
+        Files.createFile(folder.resolve("go"));
+        eventually("that ends with the starts", () -> fixture.outlook.freezeMillis() == 2750);
+    }
+
+    @Test
     void guardWhoseLeaseEndedWhileItsAppsSleptLeavesATwinsAlone() throws Exception {
         wakeShop();
         fixture.tell(guard -> guard.kill(1));

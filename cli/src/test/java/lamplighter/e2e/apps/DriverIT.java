@@ -165,6 +165,33 @@ class DriverIT {
     }
 
     @Test
+    void theSwitchFreezesSuchAStartAgainWithoutAListing() throws Exception {
+        Daemon box = startBox("""
+                [ $1 = start ] && touch began && exec sleep 600
+                [ -e broken ] && case $1 in
+                  freeze) cut -d' ' -f1 /proc/uptime >>freezes; exit ;;
+                  list) exit 1 ;;
+                esac
+                """);
+        cluster.awaitSettled(1);
+        Thread.startVirtualThread(() -> edge.awaitReply("shop.test", _ -> Files.exists(dir.resolve("began"))));
+        await().atMost(PATIENCE).until(() -> Files.exists(dir.resolve("began")));
+        long lastResort = switchOf(box);
+        Path freezes = Files.createFile(dir.resolve("freezes"));
+        Path broken = Files.createFile(dir.resolve("broken"));
+        double killed = Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", -1)[0]);
+
+        killAgentAndGuard(box);
+
+        await().atMost(PATIENCE).until(() -> {
+            List<String> times = Files.readAllLines(freezes);
+            return times.size() > 1 && Double.parseDouble(times.getLast()) >= killed + 2;
+        });
+        Files.delete(broken);
+        Probe.awaitGone(List.of(lastResort));
+    }
+
+    @Test
     void aRequestThatComesWhileTheAppsAreFrozenAndTheLeaseStillRunsWaitsForTheHeir() throws Exception {
         cluster.ok("cluster", "set", "rebalance=off");
         Daemon box = startBox("");
