@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The guard's rule: an app runs only while the last lease that the agent reported has time left.
  *
  * <p>The guard starts every app itself, so there is no moment at which an app runs and the guard does not know of it.
- * A start waits while apps are frozen, until what earlier agents left behind is dead, and until the lease has room
+ * A start waits while apps are frozen, until any copy that was left behind is dead, and until the lease has room
  * to freeze one app more.
  */
 final class GuardedApps implements Runner.Listener {
@@ -150,11 +150,9 @@ final class GuardedApps implements Runner.Listener {
 
     /** Without a lease, it may be the app of a twin that has taken the box's name. */
     @Override
-    public void foundLeftover() {
+    public boolean mayKillLeftover() {
         enforce(); // With no runs, no timer has been watching the lease.
-        if (!frozen && leftoverHunts == 0 && whenAllGone == null) {
-            killLeftovers();
-        }
+        return !frozen && whenAllGone == null;
     }
 
     private boolean cancelStart(int run) {
@@ -188,13 +186,14 @@ final class GuardedApps implements Runner.Listener {
         }
         Duration granted = left.plus(scheduler.now().since(renewedAt));
         runner.setFreezeNear(!running.isEmpty() && left.compareTo(Spans.times(granted, NEAR_SHARE)) < 0);
-        if (leftoverHunts == 0 && !waiting.isEmpty() && couldFreezeOneMore()) {
+        Run run = waiting.stream().filter(next -> !runner.hasLeftover(next.app())).findFirst().orElse(null);
+        if (leftoverHunts == 0 && run != null && couldFreezeOneMore()) {
             // One start, then the clock again: a burst of starts must not carry us past the deadline.
             nextCheck = scheduler.after(Duration.ZERO, this::enforce);
-            Run run = waiting.remove();
+            waiting.remove(run);
             running.add(run.id());
             runner.start(run);
-        } else if (!running.isEmpty()) {
+        } else if (!running.isEmpty() || !waiting.isEmpty()) {
             nextCheck = scheduler.after(Spans.min(left, LONGEST_WAIT), this::enforce);
         }
     }

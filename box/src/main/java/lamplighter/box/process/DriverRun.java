@@ -100,6 +100,11 @@ final class DriverRun {
         return hasStarted;
     }
 
+    /** Whether a stop has gone unconfirmed. */
+    boolean hasResisted() {
+        return !retry.equals(FIRST_RETRY);
+    }
+
     /** Whether only a kill can stop it from running. */
     boolean freezeFailed() {
         return freezeFailed;

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.box.process.Driver.Done;
 import lamplighter.box.process.Driver.Failed;
 import lamplighter.protocol.time.LocalTick;
@@ -28,7 +29,7 @@ final class DriverRunner implements Runner {
     private static final Duration RELIST_PAUSE = Duration.ofMillis(250);
     private static final System.Logger LOG = System.getLogger(DriverRunner.class.getName());
     private static final Duration HUNT_RETRY = Duration.ofSeconds(3);
-    private static final Duration SWITCH_POLL = Duration.ofMillis(100);
+    private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATROL_GAP = Duration.ofSeconds(2);
 
     private final RunnerSettings settings;
@@ -38,6 +39,9 @@ final class DriverRunner implements Runner {
     private final Scheduler scheduler;
     private final Listener listener;
     private final Map<Integer, DriverRun> states = new LinkedHashMap<>();
+
+    /** By app. */
+    private final Map<String, DriverRun> leftovers = new HashMap<>();
 
     /** For a run at {@code $PORT}: whether the socket that its {@code start} vouched for still listens. */
     private final Map<Integer, BooleanSupplier> hasFirstSocket = new HashMap<>();
@@ -112,21 +116,22 @@ final class DriverRunner implements Runner {
                 patrolWaits = false;
                 steady.forEach(state -> killIfUnlisted(state, outcome));
                 known.addAll(apps());
-                if (outcome instanceof Done(List<String> listed) && !known.containsAll(listed)) {
-                    listener.foundLeftover();
+                if (outcome instanceof Done(List<String> listed) && !known.containsAll(listed) && listener.mayKillLeftover()) {
+                    armForLeftovers();
+                    killUnknown(listed.stream().filter(app -> !known.contains(app)).toList());
                 }
             });
         }
     }
 
     private Set<String> apps() {
-        return states.values().stream().map(DriverRun::app).collect(toCollection(HashSet::new));
+        return Stream.concat(states.values().stream().map(DriverRun::app), leftovers.keySet().stream()).collect(toCollection(HashSet::new));
     }
 
     /** The driver is only known to be quick with one round of calls at once, and the switch's come first. */
     @Override
     public void awaitTurn(Runnable then) {
-        scheduler.after(SWITCH_POLL, () -> {
+        scheduler.after(POLL, () -> {
             if (lastResort.isEarlierFreezing()) {
                 awaitTurn(then);
             } else {
@@ -160,7 +165,7 @@ final class DriverRunner implements Runner {
     }
 
     private void disarmIfIdle() {
-        if (states.isEmpty() && leftoverHunts == 0) {
+        if (states.isEmpty() && leftovers.isEmpty() && leftoverHunts == 0) {
             lastResort.disarm();
         }
     }
@@ -240,11 +245,7 @@ final class DriverRunner implements Runner {
     @Override
     public void killLeftovers(Runnable done) {
         leftoverHunts++;
-        try {
-            lastResort.arm(scheduler);
-        } catch (IOException e) {
-            LOG.log(WARNING, "nothing would finish killing leftovers if the guard died: " + e.getMessage());
-        }
+        armForLeftovers();
         Runnable hunted = () -> {
             lastResort.relieveEarlier(); // No sooner: it knows the apps without a listing, and may be freezing them.
             leftoverHunts--;
@@ -252,6 +253,14 @@ final class DriverRunner implements Runner {
             done.run();
         };
         awaitTurn(() -> hunt(hunted));
+    }
+
+    private void armForLeftovers() {
+        try {
+            lastResort.arm(scheduler);
+        } catch (IOException e) {
+            LOG.log(WARNING, "nothing would finish killing leftovers if the guard died: " + e.getMessage());
+        }
     }
 
     private void hunt(Runnable done) {
@@ -264,40 +273,50 @@ final class DriverRunner implements Runner {
                     LOG.log(WARNING, "no app can start, because leftovers cannot be ruled out: " + why);
                     scheduler.after(HUNT_RETRY, () -> hunt(done));
                 }
-                case Done(List<String> apps) -> killUnknown(apps, next);
+                case Done(List<String> apps) -> {
+                    killUnknown(apps);
+                    awaitLeftovers(next);
+                }
             }
         });
     }
 
-    private void killUnknown(List<String> listed, Runnable done) {
-        Map<String, DriverRun> leftovers = new HashMap<>();
-        Set<String> known = apps();
-        for (String app : new LinkedHashSet<>(listed)) {
-            if (!known.contains(app)) {
-                var environment = new HashMap<>(settings.environment());
-                environment.put("LAMPLIGHTER_APP", app);
-                leftovers.put(app, state(app, environment, _ -> {
-                    leftovers.remove(app);
-                    if (leftovers.isEmpty()) {
-                        done.run();
-                    }
-                }));
-            }
-        }
-        if (leftovers.isEmpty()) {
-            done.run();
+    /** One that cannot be killed holds up only its own app. */
+    private void awaitLeftovers(Runnable then) {
+        if (leftovers.values().stream().allMatch(DriverRun::hasResisted)) {
+            then.run();
         } else {
-            LOG.log(
-                    WARNING,
-                    "killing " + leftovers.size() + " apps that an earlier agent left running, or that started late");
-            leftovers.values().forEach(state -> state.kill("left over"));
+            scheduler.after(POLL, () -> awaitLeftovers(then));
         }
+    }
+
+    private void killUnknown(List<String> listed) {
+        Set<String> unknown = new LinkedHashSet<>(listed);
+        unknown.removeAll(apps());
+        if (!unknown.isEmpty()) {
+            LOG.log(WARNING, "killing " + unknown.size() + " apps that an earlier agent left running, or that started late");
+        }
+        for (String app : unknown) {
+            var environment = new HashMap<>(settings.environment());
+            environment.put("LAMPLIGHTER_APP", app);
+            DriverRun state = state(app, environment, _ -> {
+                leftovers.remove(app);
+                disarmIfIdle();
+            });
+            leftovers.put(app, state);
+            state.kill("left over");
+        }
+    }
+
+    @Override
+    public boolean hasLeftover(String app) {
+        return leftovers.containsKey(app);
     }
 
     @Override
     public Duration freezeTime(int runs) {
         long started = states.values().stream().filter(DriverRun::hasStarted).count();
-        return FreezeTiming.toFreeze(runs, runs - (int) started);
+        return FreezeTiming.toFreeze(runs == 0 ? 0 : runs + leftovers.size(), runs - (int) started);
     }
 
     @Override

@@ -51,8 +51,13 @@ public interface Runner {
         return Duration.ZERO;
     }
 
-    /** Kills whatever this box's earlier agents left running, and calls back once that is confirmed. */
+    /** Kills whatever this box's earlier agents left running. When it calls back, the rest {@link #hasLeftover is known}. */
     void killLeftovers(Runnable done);
+
+    /** Whether a copy of that app is still being killed, so that it must not start. */
+    default boolean hasLeftover(String app) {
+        return false;
+    }
 
     /**
      * How long before the box stops serving a freeze of so many runs must begin, as things stand. Those that it does not
@@ -82,7 +87,9 @@ public interface Runner {
 
         void gone(int run, Ending ending);
 
-        /** Something runs as an app of this box that is none of its runs. */
-        default void foundLeftover() {}
+        /** Whether something that runs as an app of this box, and is none of its runs, may be killed now. */
+        default boolean mayKillLeftover() {
+            return false;
+        }
     }
 }

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GuardedDriverTest {
     /** An app is a file under running/. A verb fails, lies or hangs while a file such as fail-VERB exists, and first runs before-VERB. */
@@ -228,6 +230,28 @@ class GuardedDriverTest {
         wakeShop();
 
         assertThat(calls()).containsExactly("freeze shop", "kill shop", "start shop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leftoverThatCannotBeKilledHoldsUpOnlyItsOwnApp(boolean fromAnEarlierAgent) throws Exception {
+        Path stuck = before("kill", "[ $LAMPLIGHTER_APP = blog ] && exit 1");
+        Files.createFile(folder.resolve("running/blog"));
+        if (fromAnEarlierAgent) {
+            fixture.tell(GuardedApps::killLeftovers);
+        } else {
+            fixture.start(9, "first");
+        }
+        eventually("it has been found", () -> calls().contains("kill blog"));
+
+        fixture.start(2, "blog");
+        wakeShop();
+        Path another = Files.createFile(folder.resolve("running/wiki"));
+
+        eventually("another leftover is killed", () -> !Files.exists(another));
+        assertThat(calls()).doesNotContain("start blog");
+        Files.delete(stuck);
+        eventually("its app has started", () -> fixture.started.containsKey(2));
     }
 
     @Test
