@@ -134,8 +134,7 @@ final class AppOptions {
      *
      * @param onLoopback whether the box, its edges and its bucket can only be on this machine
      */
-    Optional<RunnerSettings> runner(String box, String identity, BooleanSupplier onLoopback)
-            throws IOException {
+    Optional<RunnerSettings> runner(String box, String identity, BooleanSupplier onLoopback) throws IOException {
         if (Stream.of(command != null, driver != null, demo)
                         .filter(given -> given)
                         .count()

@@ -25,7 +25,6 @@ import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.box.process.SecondFreeze;
-import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
@@ -146,7 +145,8 @@ public final class GuardLink {
     public void roomStated(Duration wanted) {
         if (runner != null && runner.kind() == RunnerSettings.Kind.DRIVER) {
             // A box that rides out outages takes no more apps and starts than its lease always has room for.
-            pipe.send(new ToGuard.Room((driverRidesOut ? GuardedApps.roomFor(LONGEST_FREEZE_RIDING) : wanted).toMillis()));
+            pipe.send(new ToGuard.Room(
+                    (driverRidesOut ? GuardedApps.roomFor(LONGEST_FREEZE_RIDING) : wanted).toMillis()));
         }
     }
 

@@ -186,7 +186,10 @@ final class GuardedApps implements Runner.Listener {
         }
         Duration granted = left.plus(scheduler.now().since(renewedAt));
         runner.setFreezeNear(!running.isEmpty() && left.compareTo(Spans.times(granted, NEAR_SHARE)) < 0);
-        Run run = waiting.stream().filter(next -> !runner.hasLeftover(next.app())).findFirst().orElse(null);
+        Run run = waiting.stream()
+                .filter(next -> !runner.hasLeftover(next.app()))
+                .findFirst()
+                .orElse(null);
         if (leftoverHunts == 0 && run != null && couldFreezeOneMore()) {
             // One start, then the clock again: a burst of starts must not carry us past the deadline.
             nextCheck = scheduler.after(Duration.ZERO, this::enforce);
@@ -203,7 +206,8 @@ final class GuardedApps implements Runner.Listener {
         // Without the room, the start would shorten the outage that all the others serve through.
         boolean fits = wantedFor(needed).toMillis() <= room.toMillis()
                 && scheduler.now().plus(Spans.times(needed, ROOM_TO_START)).isBefore(leaseEnd);
-        return needed.compareTo(runner.longestFreezeTime()) <= 0 && (fits || needed.compareTo(runner.freezeTime(running.size())) <= 0);
+        return needed.compareTo(runner.longestFreezeTime()) <= 0
+                && (fits || needed.compareTo(runner.freezeTime(running.size())) <= 0);
     }
 
     /** For a runner that needs longer than it does with no runs. */
@@ -221,7 +225,8 @@ final class GuardedApps implements Runner.Listener {
         // One more than there are, since a lease cannot grow in an outage.
         Duration forAll = Spans.max(lead, Spans.min(runner.longestFreezeTime(), runner.freezeTime(runs + 1)));
         Duration wanted = Spans.max(wantedFor(forAll), lead.plus(runner.thawTime()));
-        var now = new ToAgent.Outlook(lead.toMillis(), wanted.toMillis(), runner.mostRuns(), frozen && runs > 0, runner.trouble());
+        var now = new ToAgent.Outlook(
+                lead.toMillis(), wanted.toMillis(), runner.mostRuns(), frozen && runs > 0, runner.trouble());
         if (!now.equals(outlook)) {
             outlook = now;
             outlooks.accept(now);

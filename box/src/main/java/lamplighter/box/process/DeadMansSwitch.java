@@ -32,6 +32,12 @@ final class DeadMansSwitch {
     /** What a driver's switch calls its process during its first pass. */
     private static final String FREEZING = "switch-freezing";
 
+    /** And what it calls it from the first app that its guard starts, for as long as it waits. */
+    private static final String IN_CHARGE = "switch-has-apps";
+
+    /** Where a driver's switch has its guard's process id, counted from its own name. */
+    private static final int GUARD_ARGUMENT = 4;
+
     /**
      * It repeats until a pass finds what the last one killed. The youngest die first, so that none is thawed. A shell
      * that cannot fork exits, and then does the same slowly, by itself.
@@ -94,7 +100,7 @@ final class DeadMansSwitch {
      * have appeared.
      */
     private static final String KILL_LISTED = """
-            driver=$3 guard=$4 at_once=$5 freezing=$6 late_start=$7
+            driver=$3 guard=$4 at_once=$5 freezing=$6 late_start=$7 in_charge=$8
             set -f
             each() {
               calls=0
@@ -114,6 +120,7 @@ final class DeadMansSwitch {
             }
             apps= starts=
             while read -r change name; do
+              printf "$in_charge" >/proc/self/comm
               others_among $starts
               [ "$change" = + ] && starts="$name $others" || starts=$others
               [ "$change" = started ] && continue
@@ -188,7 +195,8 @@ final class DeadMansSwitch {
                 guard,
                 Integer.toString(FreezeTiming.ROUND),
                 FREEZING,
-                Long.toString(DriverRun.LATE_START.toMillis()));
+                Long.toString(DriverRun.LATE_START.toMillis()),
+                IN_CHARGE);
         Map<String, String> environment = lastResort.command.environment();
         String ownPath = environment.get("PATH");
         environment.putAll(settings.environment());
@@ -268,8 +276,31 @@ final class DeadMansSwitch {
                 .anyMatch(stat -> stat.name().equals(FREEZING) && !ProcessStat.isStopped(stat.pid()));
     }
 
+    /** Whether another guard of this box lives, and has started apps under a switch that began after that clock tick. */
+    boolean isAnotherInCharge(long sinceTicks) {
+        try {
+            return ProcessStat.allIds().stream()
+                    .flatMap(pid -> ProcessStat.of(pid).stream())
+                    .filter(stat -> stat.name().equals(IN_CHARGE) && stat.startTicks() > sinceTicks)
+                    .anyMatch(stat -> othersAmong(ProcessHandle.of(stat.pid()).stream())
+                            .map(DeadMansSwitch::arguments)
+                            .anyMatch(arguments -> namesGuard(arguments, stat.parent())));
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static boolean namesGuard(List<String> arguments, int pid) {
+        int place = arguments.indexOf(NAME) + GUARD_ARGUMENT;
+        return place < arguments.size() && arguments.get(place).equals(Integer.toString(pid));
+    }
+
     private Stream<ProcessHandle> earlier() {
-        return ProcessHandle.allProcesses()
+        return othersAmong(ProcessHandle.allProcesses());
+    }
+
+    private Stream<ProcessHandle> othersAmong(Stream<ProcessHandle> processes) {
+        return processes
                 .filter(process -> shell == null || process.pid() != shell.pid())
                 .filter(process -> hasSignature(arguments(process)))
                 .filter(process -> ProcessStat.sharesOurNetwork((int) process.pid()));

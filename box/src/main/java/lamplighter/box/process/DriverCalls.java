@@ -42,8 +42,9 @@ final class DriverCalls {
         runs.add(run);
     }
 
-    void remove(DriverRun run) {
-        runs.remove(run);
+    /** False if it had been removed already. */
+    boolean remove(DriverRun run) {
+        return runs.remove(run);
     }
 
     boolean isFrozen() {

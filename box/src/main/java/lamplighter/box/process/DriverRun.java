@@ -50,7 +50,12 @@ final class DriverRun {
 
     /** What the runs of a box share. */
     record Shared(
-            RunnerSettings settings, Driver driver, DriverListings listings, DriverCalls calls, Scheduler scheduler) {}
+            RunnerSettings settings,
+            Driver driver,
+            DriverListings listings,
+            DriverCalls calls,
+            Succession succession,
+            Scheduler scheduler) {}
 
     private final String app;
     private final Map<String, String> environment;
@@ -203,6 +208,12 @@ final class DriverRun {
     }
 
     void call(Verb verb) {
+        if (box.succession().hasHappened()) {
+            ending = Ending.interrupted("left to the agent that has taken the box over");
+            confirmed = true;
+            leaveIfConfirmed();
+            return;
+        }
         inFlight = verb;
         switch (verb) {
             case START -> throw new IllegalArgumentException("a start is never due");
@@ -282,8 +293,7 @@ final class DriverRun {
 
     /** A freeze that is still in flight could hit the app's next run. */
     private void leaveIfConfirmed() {
-        if (confirmed && inFlight == null) {
-            box.calls().remove(this);
+        if (confirmed && inFlight == null && box.calls().remove(this)) {
             gone.accept(ending);
         }
     }

@@ -47,6 +47,7 @@ final class DriverRunner implements Runner {
     private final Map<Integer, BooleanSupplier> hasFirstSocket = new HashMap<>();
 
     private final DeadMansSwitch lastResort;
+    private final Succession succession;
 
     /** Until then, a daemon may finish a start that an earlier guard began. */
     private final LocalTick leftoversMayAppearUntil;
@@ -62,8 +63,9 @@ final class DriverRunner implements Runner {
         var driver = new Driver(settings.program(), settings.appNice(), scheduler);
         listings = new DriverListings(driver, settings, scheduler);
         calls = new DriverCalls(scheduler, this::leaveFreezeToSwitch);
-        shared = new DriverRun.Shared(settings, driver, listings, calls, scheduler);
         lastResort = DeadMansSwitch.ofDriver(settings);
+        succession = new Succession(lastResort, scheduler);
+        shared = new DriverRun.Shared(settings, driver, listings, calls, succession, scheduler);
         leftoversMayAppearUntil = scheduler.now().plus(DriverRun.LATE_START);
     }
 
@@ -83,6 +85,7 @@ final class DriverRunner implements Runner {
             listener.gone(run.id(), Ending.other("could not be started: " + e.getMessage()));
             return;
         }
+        succession.takeCharge();
         lastResort.add(run.app());
         DriverRun state = track(run);
         state.start(address -> started(run, address));
@@ -95,8 +98,9 @@ final class DriverRunner implements Runner {
     private void started(Run run, String address) {
         lastResort.hasStarted(run.app());
         if (address.equals("127.0.0.1:" + run.port())) {
-            ListeningSocket.on(run.port()).ifPresent(first -> hasFirstSocket.put(
-                    run.id(), () -> ListeningSocket.on(run.port()).equals(Optional.of(first))));
+            ListeningSocket.on(run.port())
+                    .ifPresent(first -> hasFirstSocket.put(
+                            run.id(), () -> ListeningSocket.on(run.port()).equals(Optional.of(first))));
         }
         listener.started(run.id(), address);
     }
@@ -116,16 +120,20 @@ final class DriverRunner implements Runner {
                 patrolWaits = false;
                 steady.forEach(state -> killIfUnlisted(state, outcome));
                 known.addAll(apps());
-                if (outcome instanceof Done(List<String> listed) && !known.containsAll(listed) && listener.mayKillLeftover()) {
+                if (outcome instanceof Done(List<String> listed)
+                        && !known.containsAll(listed)
+                        && listener.mayKillLeftover()) {
                     armForLeftovers();
-                    killUnknown(listed.stream().filter(app -> !known.contains(app)).toList());
+                    killUnknown(
+                            listed.stream().filter(app -> !known.contains(app)).toList());
                 }
             });
         }
     }
 
     private Set<String> apps() {
-        return Stream.concat(states.values().stream().map(DriverRun::app), leftovers.keySet().stream()).collect(toCollection(HashSet::new));
+        return Stream.concat(states.values().stream().map(DriverRun::app), leftovers.keySet().stream())
+                .collect(toCollection(HashSet::new));
     }
 
     /** The driver is only known to be quick with one round of calls at once, and the switch's come first. */
@@ -230,6 +238,7 @@ final class DriverRunner implements Runner {
     @Override
     public void setFreezeDue(LocalTick due) {
         calls.setFreezeDue(due);
+        succession.leaseEnds(due.plus(freezeTime(states.size())));
     }
 
     @Override
@@ -247,7 +256,10 @@ final class DriverRunner implements Runner {
         leftoverHunts++;
         armForLeftovers();
         Runnable hunted = () -> {
-            lastResort.relieveEarlier(); // No sooner: it knows the apps without a listing, and may be freezing them.
+            if (!succession.hasHappened()) {
+                lastResort
+                        .relieveEarlier(); // No sooner: it knows the apps without a listing, and may be freezing them.
+            }
             leftoverHunts--;
             disarmIfIdle();
             done.run();
@@ -256,6 +268,7 @@ final class DriverRunner implements Runner {
     }
 
     private void armForLeftovers() {
+        succession.takeCharge();
         try {
             lastResort.arm(scheduler);
         } catch (IOException e) {
@@ -294,7 +307,9 @@ final class DriverRunner implements Runner {
         Set<String> unknown = new LinkedHashSet<>(listed);
         unknown.removeAll(apps());
         if (!unknown.isEmpty()) {
-            LOG.log(WARNING, "killing " + unknown.size() + " apps that an earlier agent left running, or that started late");
+            LOG.log(
+                    WARNING,
+                    "killing " + unknown.size() + " apps that an earlier agent left running, or that started late");
         }
         for (String app : unknown) {
             var environment = new HashMap<>(settings.environment());

@@ -37,7 +37,8 @@ public final class FreezeTiming {
      * least, which is also for the dead man's switch to take over from a guard that stalls or dies.
      */
     static Duration toFreeze(int runs, int starts) {
-        int rounds = Math.max(ROUNDS_OF_A_LATE_START, Math.ceilDiv(runs, ROUND)) + Math.max(1, Math.ceilDiv(starts, ROUND));
+        int rounds =
+                Math.max(ROUNDS_OF_A_LATE_START, Math.ceilDiv(runs, ROUND)) + Math.max(1, Math.ceilDiv(starts, ROUND));
         return CALL_LIMIT.multipliedBy(rounds).minus(Lease.STOP_MARGIN);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import lamplighter.node.BootClock;
 
 /**
  * What {@code /proc/PID/stat} says of a process.
@@ -47,6 +48,11 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
                 Integer.parseInt(fields[1]),
                 Long.parseLong(fields[19]),
                 (Long.parseLong(fields[6]) & PF_EXITING) != 0));
+    }
+
+    /** As {@link #startTicks}. Linux shows a hundred a second. */
+    static long ticksNow() {
+        return BootClock.now().nanos() / 10_000_000;
     }
 
     /** Whether that is one of its supplementary groups. False if it is gone. */

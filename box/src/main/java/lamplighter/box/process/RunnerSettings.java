@@ -57,7 +57,8 @@ public record RunnerSettings(
     /** The machine's own namespaces have fixed numbers. A kernel may lack a kind of them. */
     private static boolean isMachines(String namespace) throws IOException {
         Path ours = Path.of("/proc/self/ns", namespace.substring(0, namespace.indexOf(':')));
-        return !Files.isSymbolicLink(ours) || Files.readSymbolicLink(ours).toString().equals(namespace);
+        return !Files.isSymbolicLink(ours)
+                || Files.readSymbolicLink(ours).toString().equals(namespace);
     }
 
     /** Whether nothing but a {@link MarkLock} keeps a process of an app from getting away. */

@@ -198,6 +198,55 @@ class GuardedDriverTest {
     }
 
     @Test
+    void oneWhoseAppsWereAwakeLeavesTheTwinsRunOfTheSameAppAlone() throws Exception {
+        wakeShop();
+        fixture.lease(ofMillis(0));
+        eventually("it is frozen", () -> calls().contains("freeze shop"));
+        try (var twin = new GuardFixture(folder, "a", Kind.DRIVER, DRIVER)) {
+            twin.lease(ofHours(1));
+            twin.tell(GuardedApps::killLeftovers);
+            twin.start(1, "shop");
+            eventually("the twin has started it", () -> twin.started.containsKey(1));
+            awaitSwitchWithApps();
+            List<String> before = calls();
+
+            fixture.tell(guard -> guard.kill(1));
+
+            eventually("it is gone", () -> fixture.gone.containsKey(1));
+            assertThat(calls()).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void butThatTwinStillFreezesItsOwnBesideThePredecessorsSwitch() throws Exception {
+        wakeShop();
+        fixture.lease(ofMillis(0));
+        awaitSwitchWithApps();
+        try (var twin = new GuardFixture(folder, "a", Kind.DRIVER, DRIVER)) {
+            twin.lease(ofHours(1));
+            twin.start(1, "blog");
+            eventually("the twin has started it", () -> twin.started.containsKey(1));
+
+            twin.lease(ofMillis(0));
+
+            eventually("it is frozen", () -> calls().contains("freeze blog"));
+        }
+    }
+
+    private static void awaitSwitchWithApps() throws Exception {
+        eventually(
+                "a switch has been told of its app",
+                () -> ProcessHandle.current().children().anyMatch(child -> {
+                    try {
+                        return Files.readString(Path.of("/proc/" + child.pid(), "comm"))
+                                .equals("switch-has-apps\n");
+                    } catch (IOException gone) {
+                        return false;
+                    }
+                }));
+    }
+
+    @Test
     void leftoverThatIsListedTwiceIsKilledOnce() throws Exception {
         Files.createFile(folder.resolve("running/blog"));
         before("list", "ls running");

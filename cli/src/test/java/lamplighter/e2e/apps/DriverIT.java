@@ -8,8 +8,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -179,7 +177,8 @@ class DriverIT {
         long lastResort = switchOf(box);
         Path freezes = Files.createFile(dir.resolve("freezes"));
         Path broken = Files.createFile(dir.resolve("broken"));
-        double killed = Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", -1)[0]);
+        double killed =
+                Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", -1)[0]);
 
         killAgentAndGuard(box);
 
@@ -354,9 +353,12 @@ class DriverIT {
     @ParameterizedTest
     @ValueSource(strings = {"unshare --pid --kill-child --mount-proc", "unshare --cgroup"})
     void aBoxInAContainerCallsItsDriverOnlyIfAskedTo(String container) throws Exception {
-        assumeTrue(new ProcessBuilder("/bin/sh", "-c", container + " true").start().waitFor() == 0, "no namespace can be made");
+        assumeTrue(
+                new ProcessBuilder("/bin/sh", "-c", container + " true").start().waitFor() == 0,
+                "no namespace can be made");
 
-        Daemon refused = startBox(List.of(("env -u LAMPLIGHTER_ALLOW_LATE_FREEZE " + container).split(" ", -1)), "touch called");
+        Daemon refused =
+                startBox(List.of(("env -u LAMPLIGHTER_ALLOW_LATE_FREEZE " + container).split(" ", -1)), "touch called");
 
         await().atMost(PATIENCE).until(() -> !refused.process().isAlive() || Files.exists(dir.resolve("called")));
         assertThat(dir.resolve("called")).doesNotExist();
