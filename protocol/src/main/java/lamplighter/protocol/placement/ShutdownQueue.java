@@ -22,7 +22,7 @@ public final class ShutdownQueue {
         List<Member> draining = roster.members().stream()
                 .filter(member -> member.state() == BoxState.DRAINING)
                 .toList();
-        if (!hasQueue(roster, draining)) {
+        if (draining.size() < 2 || !hasQueue(roster)) {
             return Set.of();
         }
         int[] loads = Loads.byIndex(roster);
@@ -30,8 +30,11 @@ public final class ShutdownQueue {
         var queued = new HashSet<Integer>();
         double most = weightAtOnce(roster);
         double ahead = 0;
+        int place = 0;
         for (Member member : draining.stream().sorted(emptiedFirst).toList()) {
-            if (ahead >= most) {
+            // Boxes may hold far more than their weight's share. But the lightest go first, so none ahead held more than this one.
+            long slotsAhead = (long) place++ * loads[roster.indexOf(member.number())];
+            if (ahead >= most || slotsAhead >= roster.timings().spareRate()) {
                 queued.add(member.number());
             }
             ahead += member.profile().weight();
@@ -41,14 +44,14 @@ public final class ShutdownQueue {
 
     /** Until the roster shows that this member drains, it may not show how many others do. */
     public static boolean mustWait(Roster roster, Member member) {
-        return hasQueue(roster, roster.members())
+        return hasQueue(roster)
                 && (member.state() != BoxState.DRAINING || queued(roster).contains(member.number()));
     }
 
-    /** Whether one of these members may have to wait, if they all drain. */
-    private static boolean hasQueue(Roster roster, List<Member> members) {
-        DoubleSummaryStatistics weights = weights(members);
-        return members.size() > 1 && weights.getSum() - weights.getMin() >= weightAtOnce(roster);
+    /** Whether a member may have to wait, if they all drain. */
+    private static boolean hasQueue(Roster roster) {
+        DoubleSummaryStatistics weights = weights(roster);
+        return weights.getCount() > 1 && weights.getSum() - weights.getMin() >= weightAtOnce(roster);
     }
 
     /**
@@ -57,10 +60,10 @@ public final class ShutdownQueue {
      */
     private static double weightAtOnce(Roster roster) {
         double share = roster.timings().spareRate() / Math.max(1, roster.slots());
-        return share * weights(roster.members()).getSum();
+        return share * weights(roster).getSum();
     }
 
-    private static DoubleSummaryStatistics weights(List<Member> members) {
-        return members.stream().mapToDouble(member -> member.profile().weight()).summaryStatistics();
+    private static DoubleSummaryStatistics weights(Roster roster) {
+        return roster.members().stream().mapToDouble(member -> member.profile().weight()).summaryStatistics();
     }
 }
