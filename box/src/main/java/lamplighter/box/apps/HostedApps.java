@@ -240,6 +240,9 @@ public final class HostedApps implements Apps {
     @Override
     public void killAll(Runnable done) {
         traffic.execute(() -> confirm(killEverything(), () -> {
+            if (guard != null) {
+                guard.leaseGivenUp();
+            }
             // Nothing is left to thaw, and the next incarnation begins without a lapse.
             thaw();
             done.run();

@@ -128,6 +128,14 @@ public final class GuardLink {
         pipe.send(new ToGuard.Lease(current, until.nanos()));
     }
 
+    /** The incarnation is over, whatever its lease had left. Apps that the guard finds from now on may be a successor's. */
+    public void leaseGivenUp() {
+        String ended = incarnation;
+        if (ended != null) {
+            leaseExtended(ended, LocalTick.LONG_AGO);
+        }
+    }
+
     /** How long before the box stops serving the guard begins to freeze the apps that run now. */
     public Duration freezeTime() {
         return Duration.ofMillis(outlook.freezeMillis());

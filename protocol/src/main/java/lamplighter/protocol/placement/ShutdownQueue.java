@@ -32,7 +32,8 @@ public final class ShutdownQueue {
         double ahead = 0;
         int place = 0;
         for (Member member : draining.stream().sorted(emptiedFirst).toList()) {
-            // Boxes may hold far more than their weight's share. But the lightest go first, so none ahead held more than this one.
+            // Boxes may hold far more than their weight's share. But the lightest go first, so none ahead held more
+            // than this one.
             long slotsAhead = (long) place++ * loads[roster.indexOf(member.number())];
             if (ahead >= most || slotsAhead >= roster.timings().spareRate()) {
                 queued.add(member.number());
@@ -64,6 +65,8 @@ public final class ShutdownQueue {
     }
 
     private static DoubleSummaryStatistics weights(Roster roster) {
-        return roster.members().stream().mapToDouble(member -> member.profile().weight()).summaryStatistics();
+        return roster.members().stream()
+                .mapToDouble(member -> member.profile().weight())
+                .summaryStatistics();
     }
 }

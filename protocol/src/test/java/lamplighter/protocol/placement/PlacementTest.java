@@ -109,13 +109,18 @@ class PlacementTest {
 
     @Test
     void soDoThoseThatHoldFarMoreThanTheirShare() {
-        Roster roster = placed(8, 8192).next(joining(IntStream.rangeClosed(9, 40).mapToObj(number -> member(number, 4, 1)).toList()));
+        Roster roster = placed(8, 8192)
+                .next(joining(IntStream.rangeClosed(9, 40)
+                        .mapToObj(number -> member(number, 4, 1))
+                        .toList()));
         List<Member> full = roster.members().subList(0, 8);
 
         Roster after = place(place(place(roster.next(stating(BoxState.DRAINING, full)))));
 
         assertThat(full).filteredOn(member -> load(after, member.number()) == 0).hasSize(3);
-        assertThat(after.members().subList(0, 8)).filteredOn(member -> ShutdownQueue.mustWait(after, member)).hasSize(5);
+        assertThat(after.members().subList(0, 8))
+                .filteredOn(member -> ShutdownQueue.mustWait(after, member))
+                .hasSize(5);
     }
 
     @Test
