@@ -232,10 +232,19 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public void started(int startedRun, String address) {
-        upstream = Upstream.app(Integer.toString(run), address, host.launcher().checkFor(run, address));
+        upstream = Upstream.app(
+                Integer.toString(run),
+                address,
+                () -> stillListens(startedRun),
+                host.launcher().checkFor(run, address));
         key = host.launcher().keyFor(run);
         hangs = new HangDetector(upstream, key, host.hangTimeout(), traffic, this::hung);
         requireNonNull(listenWait).poll(address);
+    }
+
+    /** Requests that wait for a connection to a run may outlast it. */
+    private boolean stillListens(int askedRun) {
+        return isAwake() && run == askedRun && host.launcher().listenerIsUnchanged(run);
     }
 
     private void listens() {

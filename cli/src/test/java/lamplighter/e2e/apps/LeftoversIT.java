@@ -16,7 +16,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import org.junit.jupiter.api.AfterEach;
@@ -220,6 +222,62 @@ class LeftoversIT {
         try {
             edge.awaitReply("shop.test", reply -> reply.statusCode() == 200 || requests.get() > 0);
 
+            assertThat(requests).hasValue(0);
+        } finally {
+            stranger.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exec ./busy.py", "./busy.py & exec sleep 600"})
+    void norOneThatWasWaitingForAConnectionToIt(String command) throws Exception {
+        // It hangs on its first POST, and lets its listen queue fill.
+        Path busy = Files.writeString(
+                dir.resolve("busy.py"), """
+                #!/usr/bin/env python3
+                import http.server, os, time
+                class Busy(http.server.BaseHTTPRequestHandler):
+                    def do_GET(self):
+                        body = b'{"pid": %d, "port": %d}' % (os.getpid(), self.server.server_port)
+                        self.send_response(200)
+                        self.send_header("Content-Length", str(len(body)))
+                        self.end_headers()
+                        self.wfile.write(body)
+                    def do_POST(self):
+                        if not os.path.exists("blocked"):
+                            open("blocked", "w").close()
+                            time.sleep(600)
+                        self.do_GET()
+                http.server.HTTPServer(("127.0.0.1", int(os.environ["PORT"])), Busy).serve_forever()
+                """.replace("\"blocked\"", "\"" + dir.resolve("blocked") + "\""));
+        Files.setPosixFilePermissions(busy, PosixFilePermissions.fromString("rwxr-xr-x"));
+        String[] flags = probe.boxFlags();
+        flags[0] = "--app-command=" + script("app", command.replace("./busy.py", busy.toString()));
+        cluster.box("a", flags);
+        JsonNode first = edge.served("shop.test");
+        var port = new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), first.path("port").asInt());
+        var replies = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> edge.request("POST", "shop.test", "/"), Thread::startVirtualThread))
+                .limit(30)
+                .toList();
+        await().atMost(PATIENCE).until(() -> Files.exists(dir.resolve("blocked")));
+        Thread.sleep(2000); // By then the box dials seldom, so that it is unlikely to find the port closed.
+        var requests = new AtomicInteger();
+
+        ProcessHandle.of(first.path("pid").asLong()).orElseThrow().destroyForcibly();
+        HttpServer stranger = await().atMost(PATIENCE)
+                .pollInterval(Duration.ofMillis(2))
+                .ignoreExceptions()
+                .until(() -> HttpServer.create(port, 0), Objects::nonNull);
+
+        stranger.createContext("/", exchange -> {
+            requests.incrementAndGet();
+            exchange.sendResponseHeaders(418, -1);
+        });
+        stranger.start();
+        try {
+            replies.forEach(CompletableFuture::join);
             assertThat(requests).hasValue(0);
         } finally {
             stranger.stop(0);

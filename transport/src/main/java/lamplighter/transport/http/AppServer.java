@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,11 +22,21 @@ public final class AppServer {
     static final Duration LEAST_PROMISE = Duration.ofSeconds(2);
 
     final AcceptLag acceptLag = new AcceptLag();
+    private final BooleanSupplier listens;
     private boolean replied;
     private boolean repliedLikeNode;
     private boolean node;
     private boolean other;
     private long runsUntil = System.nanoTime();
+
+    AppServer(BooleanSupplier listens) {
+        this.listens = listens;
+    }
+
+    /** Whether a connection that has just been made leads to it, as far as is known without waiting. */
+    boolean listens() {
+        return listens.getAsBoolean();
+    }
 
     public boolean isNode() {
         return node;

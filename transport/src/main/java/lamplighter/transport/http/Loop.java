@@ -78,21 +78,18 @@ final class Loop {
             throw new IllegalArgumentException("an edge forwards only to boxes, and a box only to apps: " + upstream);
         }
         return key == null || toBoxes == null
-                ? checked(Sockets.dial(eventLoop, upstream.address(), connectTimeout), upstream.check())
+                ? checked(Sockets.dial(eventLoop, upstream.address(), connectTimeout), upstream)
                 : Sockets.dialPinned(eventLoop, upstream.address(), connectTimeout, toBoxes, key);
     }
 
-    private Future<Channel> checked(Future<Channel> dial, Upstream.@Nullable Check check) {
-        if (check == null) {
-            return dial;
-        }
+    private Future<Channel> checked(Future<Channel> dial, Upstream app) {
         Promise<Channel> passed = eventLoop.newPromise();
         dial.addListener(_ -> {
             if (!dial.isSuccess()) {
                 passed.setFailure(dial.cause());
                 return;
             }
-            check.run(verdict -> {
+            app.verifyConnection(verdict -> {
                 if (verdict && dial.getNow().isActive()) {
                     passed.setSuccess(dial.getNow());
                 } else {

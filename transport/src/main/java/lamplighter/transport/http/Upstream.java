@@ -1,6 +1,7 @@
 package lamplighter.transport.http;
 
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +31,26 @@ public record Upstream(
     }
 
     public static Upstream app(String id, String address) {
-        return app(id, address, null);
+        return app(id, address, () -> true, null);
     }
 
-    public static Upstream app(String id, String address, @Nullable Check check) {
-        return new Upstream(id, address, null, check, new AppServer());
+    /** @param listens as {@link AppServer#listens} */
+    public static Upstream app(String id, String address, BooleanSupplier listens, @Nullable Check check) {
+        return new Upstream(id, address, null, check, new AppServer(listens));
     }
 
     public AppServer requireServer() {
         return Objects.requireNonNull(server);
+    }
+
+    /** For an app. A request may wait long for its connection, and the port pass to another program meanwhile. */
+    void verifyConnection(Consumer<Boolean> verdict) {
+        boolean listens = requireServer().listens();
+        if (listens && check != null) {
+            check.run(verdict);
+        } else {
+            verdict.accept(listens);
+        }
     }
 
     boolean isBox() {
