@@ -68,6 +68,7 @@ final class CommandRunner implements Runner {
     private static final class RunState {
         final int port;
         Phase phase = Phase.RUNNING;
+        boolean firstHasExited;
         Ending ending = Ending.other("stopped");
 
         /** On {@link #thawedTime}, once it has been asked. */
@@ -78,12 +79,12 @@ final class CommandRunner implements Runner {
         }
     }
 
-    CommandRunner(RunnerSettings settings, Scheduler scheduler, Listener listener) {
+    CommandRunner(RunnerSettings settings, Scheduler scheduler, Listener listener, Enclosure processes) {
         this.settings = settings;
         this.scheduler = scheduler;
         this.listener = listener;
         thawedAt = scheduler.now();
-        processes = Enclosure.of(settings);
+        this.processes = processes;
         escaped = new EscapedProcesses(processes, runsByFirstProcess);
         priority = new Priority(settings.appNice(), scheduler);
         patrolGap = settings.cgroup() != null || Priority.isRaised() ? PATROL_GAP : CLOSE_PATROL_GAP;
@@ -111,6 +112,7 @@ final class CommandRunner implements Runner {
         listener.started(run.id(), "127.0.0.1:" + run.port());
         Runnable exited = () -> {
             runsByFirstProcess.remove((int) process.pid(), run.id());
+            state.firstHasExited = true;
             ended(state, Ending.exited(process.exitValue()));
         };
         var _ = process.onExit().thenRunAsync(exited, scheduler);
@@ -276,8 +278,8 @@ final class CommandRunner implements Runner {
         if (!awaitingLeftovers.isEmpty()) {
             confirmLeftovers(swept, pause.equals(FIRST_PAUSE));
         }
-        BiPredicate<Integer, RunState> looksGone =
-                (run, state) -> state.phase != Phase.RUNNING && swept.provesGone(run);
+        BiPredicate<Integer, RunState> looksGone = (run, state) -> state.phase != Phase.RUNNING
+                && (swept.provesGone(run) || (!swept.runsAlive().contains(run) && hasNoDescendant(run, state)));
         // Neither a freeze nor a stop is complete while an escaped process runs.
         boolean concludes =
                 frozen || states.entrySet().stream().anyMatch(e -> looksGone.test(e.getKey(), e.getValue()));
@@ -300,6 +302,12 @@ final class CommandRunner implements Runner {
             nextSweep.cancel();
             nextSweep = scheduler.after(pause, () -> sweep(longer));
         }
+    }
+
+    /** No sweep is complete while a neighbour forks fast enough. But all that outlives a run's first process descends from an orphan. */
+    private boolean hasNoDescendant(int run, RunState state) {
+        return state.firstHasExited
+                && Orphans.areAll(pid -> processes.runOf(pid).orElse(run) != run);
     }
 
     private void forget(int run, Ending ending) {

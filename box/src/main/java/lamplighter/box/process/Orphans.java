@@ -2,10 +2,12 @@ package lamplighter.box.process;
 
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import lamplighter.protocol.time.Scheduler;
 
 /**
@@ -25,6 +27,7 @@ public final class Orphans {
             Path.of("/proc/self/task/" + ProcessHandle.current().pid());
 
     private static volatile boolean areApps;
+    private static volatile boolean guardGetsAll;
 
     /** In the agent: those that it had while its guard lived, such as a program that its start script left running. */
     private static volatile List<Integer> others = List.of();
@@ -33,7 +36,8 @@ public final class Orphans {
 
     /** Call it before the first app starts, in a process whose only children are a runner's. */
     static void adoptAsGuard(Scheduler scheduler) {
-        if (!Files.exists(MAIN_THREAD.resolve("children")) || !Linux.becomeSubreaper()) {
+        guardGetsAll = Files.exists(MAIN_THREAD.resolve("children")) && Linux.becomeSubreaper();
+        if (!guardGetsAll) {
             LOG.log(WARNING, "this kernel cannot show the guard its apps' orphans, so one could get away unnoticed");
         }
         takeForApps();
@@ -57,6 +61,19 @@ public final class Orphans {
         return ProcessStat.children(MAIN_THREAD).stream()
                 .filter(pid -> areApps && !others.contains(pid))
                 .toList();
+    }
+
+    /**
+     * False anywhere but in the guard, where it must be called on the thread that clears them away. So one that forks and
+     * exits meanwhile is still among them.
+     */
+    static boolean areAll(Predicate<Integer> test) {
+        try {
+            return guardGetsAll
+                    && ProcessStat.readChildren(MAIN_THREAD).stream().allMatch(test);
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     static void reap() {

@@ -79,13 +79,17 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
     /** The children that one thread started or was given. Empty if it is gone, or the kernel does not show them. */
     static List<Integer> children(Path thread) {
         try {
-            return Stream.of(Files.readString(thread.resolve("children")).split(" "))
-                    .filter(id -> !id.isBlank())
-                    .map(Integer::valueOf)
-                    .toList();
+            return readChildren(thread);
         } catch (IOException e) {
             return List.of();
         }
+    }
+
+    static List<Integer> readChildren(Path thread) throws IOException {
+        return Stream.of(Files.readString(thread.resolve("children")).split(" "))
+                .filter(id -> !id.isBlank())
+                .map(Integer::valueOf)
+                .toList();
     }
 
     /** The JDK reads every process of the machine for this, which a freeze that ends many calls cannot wait for. */

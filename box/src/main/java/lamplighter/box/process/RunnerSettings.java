@@ -96,7 +96,7 @@ public record RunnerSettings(
     /** The scheduler's thread must live as long as the apps: the kernel stops an app whose starting thread ends. */
     public Runner newRunner(Scheduler scheduler, Runner.Listener listener) {
         return switch (kind) {
-            case COMMAND -> new CommandRunner(this, scheduler, listener);
+            case COMMAND -> new CommandRunner(this, scheduler, listener, Enclosure.of(this));
             case DRIVER -> new DriverRunner(this, scheduler, listener);
         };
     }
