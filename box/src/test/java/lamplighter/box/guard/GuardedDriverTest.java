@@ -233,17 +233,20 @@ class GuardedDriverTest {
         }
     }
 
-    private static void awaitSwitchWithApps() throws Exception {
+    private void awaitSwitchWithApps() throws Exception {
         eventually(
                 "a switch has been told of its app",
-                () -> ProcessHandle.current().children().anyMatch(child -> {
-                    try {
-                        return Files.readString(Path.of("/proc/" + child.pid(), "comm"))
-                                .equals("switch-has-apps\n");
-                    } catch (IOException gone) {
-                        return false;
-                    }
-                }));
+                () -> ProcessHandle.current().children().anyMatch(this::isSwitchWithApps));
+    }
+
+    private boolean isSwitchWithApps(ProcessHandle process) {
+        Path files = Path.of("/proc/" + process.pid());
+        try {
+            return Files.readString(files.resolve("comm")).equals("switch-has-apps\n")
+                    && Files.readString(files.resolve("cmdline")).contains(folder.toString());
+        } catch (IOException gone) {
+            return false;
+        }
     }
 
     @Test
