@@ -19,6 +19,7 @@
 | A period that just fits, and 0.5 s at least | Tried: it passed on the test's seed by luck. Another reader's runs failed 8 seeds of 24 with four rounds, whenever the last copy was slow. The period leaves 0.5 s of slack, and may fall to 0.2 s. |
 
 **What is left.** With `witness=on`, a box with over four rounds of apps does not serve through 14 s, and no period can help: 14 s and its 6 s or more to freeze exceed the longest lease.
+Only a quicker freeze could, and the contract allows each call its second. Timing the driver instead [gave two copies](F14-driver-freezes-too-late.md), and existing drivers have no call that freezes all apps.
 Holding such a box to four rounds would keep the 14 s. But it would then refuse, at all times, apps that it serves today: 192 at most for 500. That is worse than a pause in a rare outage.
 Four rounds have only 0.3 s of slack: on 24 seeds of 40 outages each, one seed had a beat that came 33 ms late. Six other sizes passed all 24.
 An independent review ran 40 seeds. Three failed (6, 24 and 29), by 34, 484 and 36 ms, so about one outage in 500 freezes such a box. The test is right: in each, a put just before or after the outage was slow,

@@ -25,6 +25,13 @@ But each name that was ever used then stays for good, and deleting short-lived a
 Weighed, and not built: a list in each binding of the apps that 0.4.0 may have run, empty for a new slot and set by each collection. Only those would get the id of their name. It would lock out every app that is imported
 from a fleet of 0.4.0 into a new bucket, and adds the list to every commit of an upgraded slot.
 
+Two more were weighed by reading, and not built:
+
+| option | why not |
+|---|---|
+| When in doubt, a new user: on any machine with no record, once a collection has run | Every app that has slept since the upgrade is in that doubt, on every machine. One `hosts collect` would lock them all out of their files, and 0.4.0's SQLite example keeps a private folder under the app's bare name. Files of the old user prove nothing, since a living app has them too. |
+| Keep a deleted app's row only if 0.4.0 may have run it | That is bounded, but no row says so. A tombstone has the deletion's version, and an app's lowest floor rises when its hostname is replaced, and at each `recover`. It needs a new stored fact that 0.4.0 nodes keep. |
+
 `open-bugs/F161-machine-misses-a-forgotten-deletion.cjs` shows this second case, and is expected to fail.
 
 **Tests.** `AppUsersIT.soItDoesAfterACollectionOnAMachineThatHasNoRecordOfTheFirst`, and in `AppIdsTest` `aMachineThatSawADeletionRemembersItWhateverTheBucketForgets`, `anAppInAnotherSlotIsAnotherAfterARecoveryToo` and `eachAppOfANameHasItsOwnIdAndKeepsIt`.

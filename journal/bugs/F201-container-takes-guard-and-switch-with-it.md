@@ -6,14 +6,14 @@
 
 **Cause.** The kernel ends a namespace's processes with its first, the guard and the switch among them. Nothing inside can outlive that, so nothing can fence an app outside.
 
-**Fix.** In any PID namespace but the machine's own, a driver's app must listen on a socket that a process of that namespace holds. Any other is killed as its start returns, and the log says why. `--allow-late-freeze` accepts the risk.
-A container that is killed during such a start can still leave that app, which has had no request.
+**Fix.** A box with a driver refuses to start in any PID or cgroup namespace but the machine's own. The second stands for a container that shares the machine's process ids, and is killed through its cgroup.
+`--allow-late-freeze` starts it anyway, which is safe if the driver starts apps only inside.
 
 | other option | why not |
 |---|---|
 | Refuse a driver if the agent is process 1 | `docker kill` does the same under any init. |
-| Refuse every driver in a container | One that starts its apps inside, as the example does, is safe there. |
+| Kill each app whose listening socket is not held inside the container, as its start returns | Built first (909f8be5 has it), and removed. A container that was killed during a start left two copies for all of the 15 s that were watched. It also compared only the port. Nothing shows where a driver starts apps until it has started one. |
 
-**Test.** `DriverIT.aBoxInAContainerRunsOnlyAppsThatWouldEndWithIt`. It was run with `unshare`, and not with Docker.
+**Test.** `DriverIT.aBoxInAContainerCallsItsDriverOnlyIfAskedTo`, seen to fail without the fix. It was run with `unshare`, and not with Docker.
 
-**Cost.** Such a box must move out of its container at the upgrade, or be given the flag. So must one whose apps are inside but have addresses of their own. It finds out at its first wake, and not at its start.
+**Cost.** A driver's box must move out of its container at the upgrade, or be given the flag, even if its apps are inside. It finds out at its start.

@@ -8,9 +8,10 @@
 
 **Fix.** It counts weight. With equal weights that is the same rule. A box goes whole, so the last to go can pass the limit by its own load.
 
-Counting each box's slots would be exact, but the roster names heirs and not holders: a box that has yet to release everything already counts as empty. So, by reading, boxes that hold far more than their weight's share still go too soon,
-as just after many empty ones have joined.
+That left boxes that hold far more than their weight's share, as just after many empty ones have joined: eight of them, with 8,192 slots, all went at once. Counting each box's slots would be exact, but the roster names heirs
+and not holders, so a box that has yet to release everything already counts as empty. The lightest go first, however. So a box also counts each one ahead of it as holding what it holds itself, which is an upper bound among boxes that are stopped together.
+A full box that was stopped a moment before a lighter one still counts for no more than that one's load, or its own weight.
 
-**Test.** `PlacementTest.heavyBoxesThatAreStoppedTogetherTakeTurnsByTheirWeight`, seen to fail without the fix.
+**Tests.** In `PlacementTest`, `heavyBoxesThatAreStoppedTogetherTakeTurnsByTheirWeight` and `soDoThoseThatHoldFarMoreThanTheirShare`, each seen to fail without its fix. The second case was not run on real processes.
 
-**Cost.** Heavy boxes take longer to stop together.
+**Cost.** Heavy boxes take longer to stop together, and one that is stopped with many light ones waits until most of those have left.
