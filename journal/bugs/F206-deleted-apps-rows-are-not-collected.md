@@ -6,7 +6,7 @@
 
 **Cause.** An edge remembers how many tombstones a collection had to keep, and lowered that only when there were fewer. A deletion leaves as many as before.
 
-**Fix.** It is lowered to the number that are removed and not deleted.
+**Fix.** It is lowered to the number that are removed and not deleted. [F252](F252-revived-apps-rows-are-not-collected.md) later replaced the number with a general rule.
 
 **Test.** `TombstoneCollectorTest.anEdgeCollectsByItselfOnceThereAreMany`, with an app that is deleted later.
 

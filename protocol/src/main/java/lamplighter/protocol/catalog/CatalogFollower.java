@@ -165,12 +165,8 @@ public final class CatalogFollower {
 
     /** About how many rows are not live. It reads them all. */
     public long tombstones() {
-        return count(Row.Status.REMOVED) + count(Row.Status.DELETED);
-    }
-
-    public long count(Row.Status status) {
         LiveRows rows = live;
-        return rows == null ? 0 : rows.count(status);
+        return rows == null ? 0 : rows.tombstones();
     }
 
     /** Completes with whether anything changed. */

@@ -58,9 +58,9 @@ final class LiveRows implements Iterable<Row> {
     }
 
     /** Roughly: one that the overlay has revived or rewritten counts again. */
-    long count(Row.Status status) {
+    long tombstones() {
         return Stream.concat(base.rows(), overlay.values().stream())
-                .filter(row -> row.status() == status)
+                .filter(row -> row.status() == Row.Status.REMOVED || row.status() == Row.Status.DELETED)
                 .count();
     }
 

@@ -36,7 +36,9 @@ public final class CatalogMaintenance {
     private final CatalogFollower catalog;
     private final HostChanges changes;
     private final Set<String> finishing = new HashSet<>();
-    private long kept;
+
+    /** The version at which a collection last began. Any change since may have freed rows that it had to keep. */
+    private long collectedAt;
 
     /** @param context the one that {@code changes} runs on */
     public CatalogMaintenance(Context context, CatalogFollower catalog, HostChanges changes) {
@@ -75,10 +77,8 @@ public final class CatalogMaintenance {
 
     private void countTombstones() {
         long least = Math.max(LEAST_TO_COLLECT, catalog.hostnames() / 2);
-        long tombstones = catalog.tombstones();
-        kept = Math.min(kept, catalog.count(Row.Status.REMOVED)); // An app's rows are kept until it is deleted.
         then(
-                tombstones - kept < least ? Futures.done() : collect(least),
+                catalog.version() == collectedAt || catalog.tombstones() < least ? Futures.done() : collect(least),
                 "collect removed hostnames, as 'hosts collect' does",
                 context.jitter(COUNT_TOMBSTONES),
                 this::countTombstones);
@@ -86,7 +86,8 @@ public final class CatalogMaintenance {
 
     /** The count is rough, so less than it promised is still worth having. */
     private CompletableFuture<Void> collect(long least) {
-        return changes.collect(least / 2, Progress.NONE).thenAccept(collected -> kept = collected.kept());
+        long version = catalog.version();
+        return changes.collect(least / 2, Progress.NONE).thenAccept(_ -> collectedAt = version);
     }
 
     private void then(CompletableFuture<?> work, String what, Duration gap, Runnable next) {

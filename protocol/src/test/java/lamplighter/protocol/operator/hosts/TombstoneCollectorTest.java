@@ -129,19 +129,7 @@ class TombstoneCollectorTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anEdgeCollectsByItselfOnceThereAreMany(boolean ofAnAppThatIsDeletedLater) {
-        cluster.add(SHOP, null);
-        cluster.startBoxes("a");
-        Context edge = cluster.world.context("edge");
-        var follower = new CatalogFollower(edge, () -> {});
-        follower.start();
-        new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
-        List<Assignment> churn = TestCluster.numbered("preview", 101_000).stream()
-                .map(one -> new Assignment(one.hostname(), ofAnAppThatIsDeletedLater ? "previews" : SHOP))
-                .toList();
-        cluster.add(churn);
-        cluster.remove(churn.stream().map(Assignment::hostname).toArray(String[]::new));
-
-        cluster.world.runFor(Duration.ofMinutes(10));
+        CatalogFollower follower = removeManyBesideAnEdge(ofAnAppThatIsDeletedLater ? "previews" : SHOP);
         if (ofAnAppThatIsDeletedLater) {
             cluster.world.await(cluster.changes.deleteApp("previews"));
             cluster.world.runFor(Duration.ofMinutes(10));
@@ -151,6 +139,33 @@ class TombstoneCollectorTest {
         assertThat(follower.rows()).extracting(Row::hostname).containsExactly(SHOP);
         assertThat(cluster.head().pages().stream().flatMap(this::stored).count())
                 .isLessThan(10);
+    }
+
+    @Test
+    void soItDoesOnceTheirAppHasAHostnameAgain() {
+        CatalogFollower follower = removeManyBesideAnEdge("previews");
+        assertThat(follower.tombstones()).isGreaterThan(100_000);
+
+        cluster.add("back.test", "previews");
+        cluster.world.runFor(Duration.ofMinutes(10));
+
+        assertThat(follower.tombstones()).isLessThan(5);
+    }
+
+    private CatalogFollower removeManyBesideAnEdge(String app) {
+        cluster.add(SHOP, null);
+        cluster.startBoxes("a");
+        Context edge = cluster.world.context("edge");
+        var follower = new CatalogFollower(edge, () -> {});
+        follower.start();
+        new CatalogMaintenance(edge, follower, new HostChanges(edge)).start();
+        List<Assignment> churn = TestCluster.numbered("preview", 101_000).stream()
+                .map(one -> new Assignment(one.hostname(), app))
+                .toList();
+        cluster.add(churn);
+        cluster.remove(churn.stream().map(Assignment::hostname).toArray(String[]::new));
+        cluster.world.runFor(Duration.ofMinutes(10));
+        return follower;
     }
 
     private long forgetAHostnameThatHasOftenMoved() {
