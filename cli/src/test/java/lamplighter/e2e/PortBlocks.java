@@ -27,11 +27,17 @@ final class PortBlocks {
     private PortBlocks() {}
 
     static synchronized int freePort() {
-        while (UNUSED.isEmpty()) {
-            int first = claim();
-            IntStream.range(first, first + SIZE - 1).filter(PortBlocks::isFree).forEach(UNUSED::add);
+        while (true) {
+            if (UNUSED.isEmpty()) {
+                int first = claim();
+                IntStream.range(first, first + SIZE - 1).forEach(UNUSED::add);
+            }
+            // Probed only now: a block lasts for minutes, and other programs know nothing of the claim.
+            int port = UNUSED.removeFirst();
+            if (isFree(port)) {
+                return port;
+            }
         }
-        return UNUSED.removeFirst();
     }
 
     /** Takes a whole block, and returns the first port in it that a test may use. */

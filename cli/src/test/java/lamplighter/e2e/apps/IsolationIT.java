@@ -3,6 +3,7 @@ package lamplighter.e2e.apps;
 import static lamplighter.e2e.Cluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +81,7 @@ class IsolationIT {
 
     @Test
     void daemonThatShedsItsMarkIsKilledAndNamed() throws IOException {
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only the apps of a root agent can shed their marks");
         var probe = new Probe(dir);
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("hosts", "add", "unmarked.test");
@@ -96,6 +98,27 @@ class IsolationIT {
                     .atMost(PATIENCE)
                     .until(() -> daemons.stream().allMatch(pid -> Probe.state(pid) == 'X'));
             assertThat(edge.served("unmarked.test").path("pid").asLong()).isEqualTo(app);
+        }
+    }
+
+    @Test
+    void daemonOfAnOrdinaryUserCannotShedItsMarkAndDiesWithAgentAndGuard() throws IOException {
+        assumeFalse(Files.getAttribute(dir, "unix:uid").equals(0), "for root, LeftoversIT changes the agent's user");
+        var probe = new Probe(dir);
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("hosts", "add", "unmarked.test");
+            Daemon edge = cluster.edge("e");
+            Daemon box = cluster.box("a", probe.boxFlags());
+            long app = edge.served("unmarked.test").path("pid").asLong();
+            // It writes its second line once it has tried.
+            await().atMost(PATIENCE)
+                    .until(() -> probe.moments("unmarked.test", "daemon").size() > 1);
+            long daemon = probe.moments("unmarked.test", "daemon").getFirst().pid();
+            assertThat(lockLimitOf(daemon)).isEqualTo(lockLimitOf(app));
+
+            DriverIT.killAgentAndGuard(box);
+
+            Probe.awaitGone(List.of(app, daemon));
         }
     }
 
@@ -185,6 +208,13 @@ class IsolationIT {
     private static void assertRank(long pid, int nice) throws IOException {
         assertThat(niceOf(pid)).isEqualTo(nice);
         assertThat(Files.readString(Path.of("/proc/" + pid + "/autogroup"))).endsWith(" nice " + nice + "\n");
+    }
+
+    private static String lockLimitOf(long pid) throws IOException {
+        return Files.readAllLines(Path.of("/proc/" + pid + "/limits")).stream()
+                .filter(line -> line.startsWith("Max file locks"))
+                .findAny()
+                .orElseThrow();
     }
 
     private static int niceOf(long pid) throws IOException {

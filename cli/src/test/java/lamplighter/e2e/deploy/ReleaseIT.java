@@ -40,7 +40,9 @@ class ReleaseIT {
         try (var cluster = Cluster.storeOnly(dir)) {
             var bucket = Map.of("LAMPLIGHTER_BUCKET", "s3://fleet", "LAMPLIGHTER_ENDPOINT", cluster.endpoint());
             Tools.run(bucket, command, "init").orFail();
-            Tools.run(bucket, command, "hosts", "add", "bücher.example").orFail();
+            // The shell makes the bytes, since this JVM may have no locale either.
+            String add = "unset LANG LC_ALL LC_CTYPE; exec \"$0\" hosts add $(printf 'b\\303\\274cher.example')";
+            Tools.run(bucket, "sh", "-c", add, command).orFail();
             assertThat(cluster.ok("hosts", "export")).contains("xn--bcher-kva.example");
         }
     }
