@@ -4,13 +4,13 @@
 
 | how it showed | cause | fix |
 |---|---|---|
-| An agent hung while its apps were awake, and another took its name. When the first was killed or resumed, all four of the new one's apps were killed, and 25 of 149 POSTs got 502. | A driver knows apps only by name, and the old guard, or the old agent in its place, still had runs of those names to end. | Once its lease is over, it looks for a younger dead man's switch of its box, whose guard lives and has started apps. If there is one, its own runs are that guard's to kill, and it makes no call (`Succession`). |
+| An agent hung while its apps were awake, and another took its name. When the first was killed or resumed, all four of the new one's apps were killed, and 25 of 149 POSTs got 502. | A driver knows apps only by name, and the old guard, or the old agent in its place, still had runs of those names to end. | Once its lease is over, it looks for a younger dead man's switch of its box, with the same driver and variables, whose guard lives and has started apps. If there is one, its own runs are that guard's to kill, and it makes no call (`Succession`). |
 | An agent handed over, sealed itself and stayed for a slow download. With `lease=15s`, its guard took the successor's apps for leftovers, and 9 of 118 POSTs got 502. | Nothing told the guard that the lease had been given up. | The agent does, when the incarnation's apps are gone. |
 
 The tester's script passes in both cases. A call that is already under way when the successor starts its first app, or that begins within 0.25 s of that, can still hit it once.
 
 The successor could have killed the old guard instead, as it does its switch. But the old agent would then make the same calls, and a twin that only waits looks no different.
 
-**Tests,** each seen to fail without its rule: `GuardedDriverTest.oneWhoseAppsWereAwakeLeavesTheTwinsRunOfTheSameAppAlone`; `butThatTwinStillFreezesItsOwnBesideThePredecessorsSwitch`, since taking a predecessor for a successor would leave two copies; and `HostedAppsTest`.
+**Tests,** each seen to fail without its rule: `GuardedDriverTest.oneWhoseAppsWereAwakeLeavesTheTwinsRunOfTheSameAppAlone`; `butThatTwinStillFreezesItsOwnBesideThePredecessorsSwitch`, since taking a predecessor for a successor would leave two copies; `itDoesKillItsAppsIfTheTwinHasAnotherDriverThatKnowsNothingOfThem`, for a mistake in the first version of this fix, which left such apps alive; and `HostedAppsTest`.
 
 **Cost.** After its lease has ended, a guard with calls to make reads the process table up to four times a second.

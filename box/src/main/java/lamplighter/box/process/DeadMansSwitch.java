@@ -276,7 +276,10 @@ final class DeadMansSwitch {
                 .anyMatch(stat -> stat.name().equals(FREEZING) && !ProcessStat.isStopped(stat.pid()));
     }
 
-    /** Whether another guard of this box lives, and has started apps under a switch that began after that clock tick. */
+    /**
+     * Whether another guard of this box lives, and has started apps under a switch that began after that clock tick. It
+     * must make the very same calls, which the last signature stands for: any other driver may not have listed our apps.
+     */
     boolean isAnotherInCharge(long sinceTicks) {
         try {
             return ProcessStat.allIds().stream()
@@ -284,7 +287,8 @@ final class DeadMansSwitch {
                     .filter(stat -> stat.name().equals(IN_CHARGE) && stat.startTicks() > sinceTicks)
                     .anyMatch(stat -> othersAmong(ProcessHandle.of(stat.pid()).stream())
                             .map(DeadMansSwitch::arguments)
-                            .anyMatch(arguments -> namesGuard(arguments, stat.parent())));
+                            .anyMatch(arguments ->
+                                    arguments.contains(signatures.getLast()) && namesGuard(arguments, stat.parent())));
         } catch (IOException e) {
             return false;
         }

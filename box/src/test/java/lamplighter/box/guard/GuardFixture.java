@@ -40,8 +40,10 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
     GuardFixture(Path folder, String box, RunnerSettings.Kind kind, String script, Duration stopTimeout)
             throws IOException {
         this.folder = folder;
-        Path program = Files.createTempFile(folder, "program", "");
-        Files.writeString(program, "#!/bin/sh\ncd \"$FOLDER\"\n" + script);
+        Path program = folder.resolve("program-" + box + script.hashCode());
+        if (!Files.exists(program)) {
+            Files.writeString(program, "#!/bin/sh\ncd \"$FOLDER\"\n" + script);
+        }
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
         var settings = new RunnerSettings(
                 kind,

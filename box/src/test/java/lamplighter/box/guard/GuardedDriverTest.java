@@ -218,6 +218,25 @@ class GuardedDriverTest {
     }
 
     @Test
+    void itDoesKillItsAppsIfTheTwinHasAnotherDriverThatKnowsNothingOfThem() throws Exception {
+        wakeShop();
+        fixture.lease(ofMillis(0));
+        eventually("it is frozen", () -> calls().contains("freeze shop"));
+        try (var twin = new GuardFixture(folder, "a", Kind.DRIVER, "mkdir -p twin/running; cd twin\n" + DRIVER)) {
+            twin.lease(ofHours(1));
+            twin.tell(GuardedApps::killLeftovers);
+            twin.start(1, "shop");
+            eventually("the twin has started it", () -> twin.started.containsKey(1));
+            awaitSwitchWithApps();
+
+            fixture.tell(guard -> guard.kill(1));
+
+            eventually("it is gone", () -> fixture.gone.containsKey(1));
+            assertThat(folder.resolve("running/shop")).doesNotExist();
+        }
+    }
+
+    @Test
     void butThatTwinStillFreezesItsOwnBesideThePredecessorsSwitch() throws Exception {
         wakeShop();
         fixture.lease(ofMillis(0));
