@@ -12,5 +12,9 @@
 
 **Cost.** None.
 
-**What is open.** A deletion by 0.4.0 leaves the state in the other slot, and its collection drops the row. A later app of that name which comes to that slot then inherits the state; an independent test of this fix
-showed that. Left to try: an addition that gives a name a new slot could purge it there first. `aDeletionRemovesStrandedStateThoughAnOlderReleaseHasCollectedItsRow` in the protocol's `KnownGapsTest` is expected to fail.
+**The state could still pass on.** A deletion by 0.4.0 leaves the state in the other slot, and its collection drops the row. A later app of that name which came to that slot then inherited it; an independent test of this fix
+showed that. Such an addition is now refused ([F227](F227-addition-after-a-restore-hides-a-deletion.md)). Purging there first was the plan, but a catalog that has gone back shows a living app's state in just the same way.
+`MixedBackupTest.thatStatePassesToNoLaterAppThoughSuchAReleaseHasCollectedItsRow` was seen to fail without the refusal.
+
+**What is open.** That state stays in the bucket, unserved, until the next `recover` names it and `apps delete` is run. With its row gone, only a search of every slot can find it: 8,192 reads for each deletion.
+`aDeletionRemovesStrandedStateThoughAnOlderReleaseHasCollectedItsRow` in the protocol's `KnownGapsTest` is expected to fail.

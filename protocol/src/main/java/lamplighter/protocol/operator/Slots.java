@@ -89,14 +89,17 @@ public final class Slots {
         });
     }
 
-    /** This destroys state, so it goes by a roster that was read after the object. */
+    /**
+     * No slot is opened with state, which its first apps would inherit. This destroys state, so it goes by a roster that was
+     * read after the object.
+     */
     private CompletableFuture<Void> clearIfLeftOver(int slot, GetResult.@Nullable Found found) {
         Binding binding =
                 found == null ? null : Binding.decode(slot, found.body()).orElse(null);
-        if (found == null
-                || binding == null
-                || !binding.isLeftOver(session.rosters().roster())) {
+        if (found == null || binding == null) {
             return Futures.done();
+        } else if (!binding.isLeftOver(session.rosters().roster())) {
+            return binding.states().isEmpty() ? Futures.done() : refuseUnlessOpen(slot);
         }
         Write write = binding.cleared(session.context().uniqueId(), found.now()).replacing(found.tag());
         return (binding.states().isEmpty() ? completedFuture(true) : mayBeLateWrites())
@@ -111,5 +114,14 @@ public final class Slots {
                                     ? clearIfLeftOver(slot, lost.current())
                                     : Futures.done());
                 }));
+    }
+
+    /** A rival may have opened it since we read the roster. If not, the roster is older than the slot. */
+    private CompletableFuture<Void> refuseUnlessOpen(int slot) {
+        return session.roster().thenAccept(roster -> {
+            if (slot >= roster.slots()) {
+                throw OperatorException.damage(Binding.key(slot) + " has state, though the roster has never opened it");
+            }
+        });
     }
 }

@@ -159,6 +159,12 @@ public record Binding(
         return new Write(key(slot), tag, Json.encode(this), OptionalLong.of(generation));
     }
 
+    /** The apps whose state the next claim would keep. */
+    public Stream<String> appsKeepingState() {
+        return states.keySet().stream()
+                .filter(app -> order == null || !order.purge().containsKey(app));
+    }
+
     /** Adds to any order that is waiting. A purge that was carried out already is left out. */
     public Binding ordering(Order more, String newWrite) {
         var purge = new TreeMap<>(more.purge());

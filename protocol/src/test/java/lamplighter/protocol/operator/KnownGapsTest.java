@@ -37,29 +37,6 @@ class KnownGapsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/F227-addition-after-a-restore-hides-a-deletion.md",
-            withExceptions = Gap.class)
-    void aHostnameThatIsAddedBetweenARestoreAndItsRecoveryGetsNoDeletedAppsState() {
-        cluster.add("shop.example", null);
-        cluster.startBoxes("a");
-        cluster.commit("shop.example", "former");
-        cluster.shutDown("a");
-        byte[] binding = world.body(Binding.key(0));
-        world.await(cluster.changes.deleteApp("shop.example"));
-        world.store(Binding.key(0), binding);
-        cluster.startBoxes("b");
-        cluster.settle();
-        cluster.add("shop.example", null);
-        cluster.settle();
-
-        boolean reported = cluster.recover().losses().stream().anyMatch(loss -> loss.contains("shop.example"));
-        cluster.settle();
-
-        Gap.unless(reported || cluster.state("shop.example") == null);
-    }
-
-    @Test
     @ExpectedToFail(value = "journal/bugs/K10-old-box-returns-after-the-upgrade.md", withExceptions = Gap.class)
     void anOldBoxHoldsTheFormatBackThoughBothRosterAndBeatHaveForgottenIt() {
         world.store(

@@ -50,6 +50,7 @@ final class CatalogDraft {
     private final Map<String, App> apps = new HashMap<>();
     private final List<Row> dropped = new ArrayList<>();
     private final List<Row> created = new ArrayList<>();
+    private final List<Row> born = new ArrayList<>();
     private int slotLimit;
     private long appCount;
     private long liveCount;
@@ -421,6 +422,11 @@ final class CatalogDraft {
         return created;
     }
 
+    /** The first row so far of each app that the catalog lacked, or had only as deleted. */
+    List<Row> born() {
+        return born;
+    }
+
     void markRemoved(Row live) {
         put(live.with(Row.Status.REMOVED, version));
     }
@@ -509,6 +515,10 @@ final class CatalogDraft {
     }
 
     private void put(Row row) {
+        App app = apps.get(row.app());
+        if (row.status() != Row.Status.DELETED && (app == null || app.live + app.removed == 0)) {
+            born.add(row);
+        }
         Row before = Row.ofApp(held(row.hostname()), row.app());
         if (before == null) {
             created.add(row);

@@ -77,12 +77,15 @@ final class CatalogWriter {
         final Function<CatalogDraft, T> edit;
         final CompletableFuture<T> result = new CompletableFuture<>();
         Runnable answer = () -> {};
-        boolean tooLarge;
+        boolean refused;
 
         /** Which of the draft's {@link CatalogDraft#created} rows are this edit's. */
         int createdFrom;
 
         int createdTo;
+
+        /** Those of the draft's {@link CatalogDraft#born} rows that are this edit's. */
+        List<Row> born = List.of();
 
         Job(Collection<String> names, Progress progress, Function<CatalogDraft, T> edit) {
             this.names = names;
@@ -101,8 +104,9 @@ final class CatalogWriter {
         /** Returns the names that it found the draft to lack. */
         List<String> apply(CatalogDraft draft) {
             createdFrom = draft.created().size();
+            int bornFrom = draft.born().size();
             try {
-                if (!tooLarge) {
+                if (!refused) {
                     T value = edit.apply(draft);
                     answer = () -> result.complete(value);
                 }
@@ -112,6 +116,7 @@ final class CatalogWriter {
                 return unloaded.names;
             }
             createdTo = draft.created().size();
+            born = List.copyOf(draft.born().subList(bornFrom, draft.born().size()));
             return List.of();
         }
 
@@ -126,15 +131,30 @@ final class CatalogWriter {
                         ("the catalog has no room for more hostnames of app %s, since the rows of an app, and those of a slot,"
                                         + " must fit one page. Use a wildcard or more apps, or free room with 'lamplighter hosts collect'")
                                 .formatted(row.app());
-                tooLarge = true;
-                answer = () -> result.completeExceptionally(new OperatorException(
-                        OperatorException.Kind.CONFLICT, List.of(new OperatorException.Problem(row.hostname(), why))));
+                refuse(List.of(new OperatorException.Problem(row.hostname(), why)));
             }
             return row != null;
         }
+
+        /** @param heirs see {@link FormerState#find} */
+        void refuseIfAmong(Set<Row> heirs) {
+            var problems = born.stream()
+                    .filter(heirs::contains)
+                    .map(FormerState::problem)
+                    .toList();
+            if (!problems.isEmpty()) {
+                refuse(problems);
+            }
+        }
+
+        private void refuse(List<OperatorException.Problem> problems) {
+            refused = true;
+            answer = () ->
+                    result.completeExceptionally(new OperatorException(OperatorException.Kind.CONFLICT, problems));
+        }
     }
 
-    private record Batch(List<Job<?>> jobs, Set<String> names, Progress progress) {}
+    private record Batch(List<Job<?>> jobs, Set<String> names, FormerState formerState, Progress progress) {}
 
     CatalogWriter(Context context) {
         this(context, false);
@@ -204,7 +224,10 @@ final class CatalogWriter {
         var names = new HashSet<>(Set.of(GenerationFloor.REACHED));
         jobs.forEach(job -> names.addAll(job.names));
         var batch = new Batch(
-                jobs, names, (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
+                jobs,
+                names,
+                new FormerState(names),
+                (stage, done, total) -> jobs.forEach(job -> job.progress.update(stage, done, total)));
         if (session.isOver()) {
             session = new Session(outer);
             spares = new SparePages(session);
@@ -252,6 +275,7 @@ final class CatalogWriter {
         batch.jobs().forEach(job -> lacking.addAll(job.apply(draft)));
         if (!lacking.isEmpty()) {
             batch.names().addAll(lacking);
+            batch.formerState().forget();
             return session.catalogs()
                     .pages(base, CatalogDraft.pagesOf(batch.names()), null)
                     .thenCompose(more -> draft(batch, losses, reservation, more));
@@ -260,6 +284,21 @@ final class CatalogWriter {
         if (changed.isEmpty() && draft.dropped().isEmpty() && draft.totals().equals(Revision.Totals.of(base.head()))) {
             return completedFuture(base.head());
         }
+        return batch.formerState()
+                .find(session, base, draft.born(), batch.progress())
+                .thenCompose(heirs -> {
+                    if (heirs.isEmpty()) {
+                        return attempt(batch, losses + 1, reservation, base);
+                    } else if (heirs.get().isEmpty()) {
+                        return revise(batch, losses, reservation, base, draft, changed);
+                    }
+                    batch.jobs().forEach(job -> job.refuseIfAmong(heirs.get()));
+                    return draft(batch, losses, reservation, base);
+                });
+    }
+
+    private CompletableFuture<CatalogHead> revise(
+            Batch batch, int losses, String reservation, Catalog base, CatalogDraft draft, List<Row> changed) {
         var revision =
                 new Revision(base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
         // A small change overflows the log only after rivals have filled it.

@@ -59,6 +59,12 @@ final class TombstoneCollector {
     /** The slots whose tombstones may go, each with its generation. */
     private final Map<Integer, Long> fenced = new HashMap<>();
 
+    /** The apps that had only deleted rows at the first read. */
+    private final Set<String> deleted = new HashSet<>();
+
+    /** Those of them that still have state, as after a restore. Only their rows tell a recovery to doubt it. */
+    private final Set<String> unpurged = new HashSet<>();
+
     private long highest;
     private int covered;
 
@@ -79,6 +85,8 @@ final class TombstoneCollector {
 
     CompletableFuture<Collected> run(long least) {
         return session.catalog(PageRef.namePages()).thenCompose(catalog -> {
+            catalog.rows().filter(row -> row.status() == Row.Status.DELETED).forEach(row -> deleted.add(row.app()));
+            catalog.rows().filter(row -> row.status() != Row.Status.DELETED).forEach(row -> deleted.remove(row.app()));
             GenerationFloor planned = planIn(catalog.ofHostname(GenerationFloor.PLANNED));
             if (planned != null) {
                 return reach(planned);
@@ -157,6 +165,10 @@ final class TombstoneCollector {
                                 "",
                                 Progress.NONE,
                                 slot -> slots.read(slot).thenAccept(stored -> {
+                                    stored.binding()
+                                            .appsKeepingState()
+                                            .filter(deleted::contains)
+                                            .forEach(unpurged::add);
                                     if (isWithin(plan, stored.binding())) {
                                         fenced.put(slot, stored.binding().generation());
                                     }
@@ -175,6 +187,7 @@ final class TombstoneCollector {
         return session.catalog(PageRef.namePages()).thenCompose(catalog -> {
             List<Row> rows = spare(catalog, this::isReached)
                     .filter(row -> fenced.containsKey(row.slot())
+                            && !unpurged.contains(row.app())
                             && row.version() < plan.version()
                             && row.floor() <= plan.generation())
                     .limit(ROWS_AT_ONCE)

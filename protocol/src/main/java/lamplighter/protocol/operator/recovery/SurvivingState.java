@@ -48,8 +48,7 @@ final class SurvivingState {
         }
         // An order's floor proves nothing: a command that ran through the restore may have left it.
         LongUnaryOperator reached = binding.generationReached();
-        binding.states().keySet().stream()
-                .filter(app -> !ordered.containsKey(app))
+        binding.appsKeepingState()
                 .forEach(
                         app -> states.computeIfAbsent(app, _ -> new TreeMap<>()).put(binding.slot(), reached));
     }

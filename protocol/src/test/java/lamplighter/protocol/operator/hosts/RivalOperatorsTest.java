@@ -11,10 +11,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import lamplighter.protocol.Context;
+import lamplighter.protocol.InterceptedContext;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
@@ -27,6 +31,7 @@ import lamplighter.protocol.ownership.Tenure;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 
 /** Several operators at once, on a bucket that loses replies, some of them killed part of the way. */
 class RivalOperatorsTest {
@@ -113,6 +118,42 @@ class RivalOperatorsTest {
         cluster.replace("shop.example", "last");
         world.runFor(Duration.ofSeconds(5));
         assertThat(cluster.serving("shop.example").generation()).isGreaterThan(highest);
+    }
+
+    @Property
+    void stateThatARivalsNewAppHasCommittedIsNotTakenForAFormerOnes(
+            @ForAll @IntRange(max = 12) int repliesBeforePause) {
+        var cluster = new TestCluster(1, 1);
+        cluster.add("first.example", null);
+        cluster.startBoxes("a");
+        var resumed = new CompletableFuture<Void>();
+        Context outer = cluster.world.context("paused");
+        var paused = new InterceptedContext(outer) {
+            int replies;
+
+            @Override
+            protected Runnable wrapTask(Runnable task) {
+                return task;
+            }
+
+            @Override
+            protected <R> Consumer<R> wrapReply(Consumer<R> reply) {
+                return result -> {
+                    var _ = (replies++ < repliesBeforePause ? Futures.done() : resumed)
+                            .thenRun(() -> reply.accept(result));
+                };
+            }
+        };
+        var addition = new HostChanges(new Context(paused, paused, outer.random(), outer.events()))
+                .add(List.of(new Assignment("shop.example", null)), false, Progress.NONE);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.add("shop.example", null);
+        cluster.commit("shop.example", "its own");
+
+        resumed.complete(null);
+
+        assertThat(cluster.world.await(addition).moved()).isZero();
+        assertThat(cluster.state("shop.example")).isEqualTo("its own");
     }
 
     @Property(tries = 25)

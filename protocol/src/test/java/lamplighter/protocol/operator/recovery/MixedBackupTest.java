@@ -1,22 +1,27 @@
 package lamplighter.protocol.operator.recovery;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.ownership.Binding;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +85,104 @@ class MixedBackupTest {
         assertThat(cluster.recover().losses()).singleElement().asString().contains(SHOP);
 
         assertThat(cluster.rows()).extracting(Row::app).doesNotContain(SHOP);
+    }
+
+    /** Nobody who saw the deletion is left, and claims take the slot past the generation that the deleted row has. */
+    private void restoreTheSlotUnnoticed() {
+        cluster.shutDown("a");
+        cluster.shutDown("b");
+        Runnable olderBindings = copy("apps/");
+        deleteShop();
+        olderBindings.run();
+        cluster.startBoxes("c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "shop.example,",
+        "shop.example, shop.example",
+        "www.example, shop.example",
+        "other0.example, shop.example"
+    })
+    void norOneWhoComesBetweenTheRestoreAndItsRecovery(String hostname, @Nullable String app) {
+        restoreTheSlotUnnoticed();
+        List<Assignment> addition = List.of(new Assignment("new.example", null), new Assignment(hostname, app));
+        long version = cluster.head().version();
+
+        assertThatThrownBy(() -> world.await(cluster.changes.preview(addition, true)))
+                .hasMessageContaining("has left in apps/0");
+        assertThatThrownBy(() -> world.await(cluster.changes.add(addition, true, Progress.NONE)))
+                .hasMessageContaining("has left in apps/0");
+
+        assertThat(cluster.head().version()).isEqualTo(version);
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("left with no hostname: " + SHOP);
+        deleteShop();
+        cluster.replace(hostname, SHOP);
+        assertThat(cluster.state(hostname)).isNull();
+    }
+
+    @Test
+    void thatRefusalSparesTheOtherChangesOfItsCommit() {
+        restoreTheSlotUnnoticed();
+
+        var additions = Stream.of("first.example", "second.example", SHOP, "third.example")
+                .map(name -> cluster.changes.add(List.of(new Assignment(name, null)), false, Progress.NONE))
+                .toList();
+        world.runUntil(() -> additions.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(additions)
+                .extracting(CompletableFuture::isCompletedExceptionally)
+                .containsExactly(false, false, true, false);
+    }
+
+    @Test
+    void norDoesACollectionInBetweenHideTheDeletion() {
+        restoreTheSlotUnnoticed();
+
+        world.await(cluster.changes.collect(0, Progress.NONE));
+
+        assertThat(cluster.recover().losses()).singleElement().asString().contains("left with no hostname: " + SHOP);
+    }
+
+    /** The state may be a living app's, so it must not be purged either. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAppThatAnOlderCatalogLacksGivesItsStateOnlyByNameAndAfterARecovery(boolean hadANamesake) {
+        if (hadANamesake) {
+            cluster.add("late.example", null);
+            world.await(cluster.changes.deleteApp("late.example"));
+        }
+        Runnable olderCatalog = copy("catalog/");
+        cluster.add("late.example", null);
+        cluster.commit("late.example", "living");
+        cluster.shutDown("a");
+        cluster.shutDown("b");
+        olderCatalog.run();
+        var operator = new HostChanges(world.context("another"));
+        List<Assignment> addition = List.of(new Assignment("late.example", null));
+
+        assertThatThrownBy(() -> world.await(operator.add(addition, false, Progress.NONE)))
+                .hasMessageContaining("has left in apps/1");
+
+        cluster.recover();
+        cluster.startBoxes("c");
+        cluster.add("late.example", "late.example");
+        assertThat(cluster.state("late.example")).isEqualTo("living");
+    }
+
+    @Test
+    void norDoesASlotThatAnOlderRosterHasNotOpened() {
+        cluster.shutDown("a");
+        cluster.shutDown("b");
+        Runnable bindings = copy("apps/");
+        world.keys("").forEach(world::erase);
+        world.await(Init.run(world.context("another"), 4));
+        bindings.run();
+        var operator = new HostChanges(world.context("third"));
+
+        assertThatThrownBy(() -> world.await(operator.add(List.of(new Assignment(SHOP, null)), false, Progress.NONE)))
+                .hasMessageContaining("apps/0 has state")
+                .hasMessageContaining("recover");
     }
 
     @Test
@@ -219,6 +322,24 @@ class MixedBackupTest {
         deleteShop();
         assertThat(Binding.decode(0, world.body(Binding.key(0))).orElseThrow().states())
                 .isEmpty();
+    }
+
+    @Test
+    void thatStatePassesToNoLaterAppThoughSuchAReleaseHasCollectedItsRow() {
+        strandTheFirstCustomersState();
+        dropRow("-slot-0");
+        deleteShop();
+        dropRow(SHOP);
+        world.await(cluster.changes.confirmLostApps());
+        cluster.add(TestCluster.numbered("filler", 2));
+
+        assertThatThrownBy(() -> cluster.add(SHOP, null)).hasMessageContaining("has left in apps/0");
+
+        cluster.recover();
+        deleteShop();
+        cluster.add(SHOP, SHOP);
+        assertThat(cluster.serving(SHOP).slot()).isZero();
+        assertThat(cluster.state(SHOP)).isNull();
     }
 
     @Test
@@ -555,6 +676,14 @@ class MixedBackupTest {
         world.erase(CatalogHead.KEY);
 
         assertThat(cluster.recover().hostnames()).isEqualTo(9);
+    }
+
+    /** As a collection by release 0.4.0 does, whatever state the slots have. */
+    private void dropRow(String hostname) {
+        String head = new String(world.body(CatalogHead.KEY), UTF_8);
+        String collected = head.replaceFirst(",\"" + hostname + " [^\"]*\"", "");
+        assertThat(collected).isNotEqualTo(head);
+        world.store(CatalogHead.KEY, collected.getBytes(UTF_8));
     }
 
     private void deleteShop() {
