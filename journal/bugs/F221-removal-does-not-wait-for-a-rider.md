@@ -14,8 +14,13 @@ A repeat waits too, and so does the edge's `DELETE`.
 | Fence the slot | It would restart the slot's other apps, which a removal must not disturb. |
 | Read the roster again after every removal | An edge's concurrent removals would each read it, and not share one read. |
 
-A box that is cut off but not yet sealed is not waited for. It is not yet unconfirmed, and looks like any box whose edge is slow to follow.
+**The first fix left a gap.** A box that is cut off but not yet sealed is not unconfirmed, so for its last 20 s a removal was still reported as done. So was one just before a cut, which the site's edges had not yet read.
+Now, while any member may ride, a removal gives edges a second to read it, and then waits for the slot's owner to store another beat, or to be known to have stopped. An owner whose beat does not ride out is not waited for.
+An edge's concurrent removals share each read.
 
-**Test.** `RideOutTest.norIsItsRemovalOrARepeatOfThatReportedAsDone`, seen to fail without the fix.
+An edge that alone has lost the bucket is not waited for, with or without `ride-out`. It is [taken out by its own rules](../../docs/edge.md#an-edge-that-has-lost-the-bucket).
 
-**Cost.** None while no box is unconfirmed. Otherwise one read of each slot concerned, and the wait.
+**Tests.** In `RideOutTest`, each seen to fail without its fix: `norIsItsRemovalOrARepeatOfThatReportedAsDone`, `norIsOneThatComesBeforeTheBoxIsSealed` and `onceARemovalIsDoneNoOutageBringsItsHostnameBack`.
+
+**Cost.** None if `ride-out` was never on. With it on, a removal takes a second and up to one beat more: 1 to 6 s. An edge takes 1,024 changes at once, so about 250 removals a second. It costs one read of each slot concerned,
+and one of each owner's beat every 0.4 s.

@@ -200,6 +200,35 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void norIsOneThatComesBeforeTheBoxIsSealed() {
+        BoxMachine box = openRiding();
+        splitOff(box, seconds(70));
+
+        var removal = fleet.operator().remove(List.of(SHOP));
+        runFor(60);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(removal.isOver()).isFalse();
+
+        complete(removal);
+        assertThat(get()).isNotInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void onceARemovalIsDoneNoOutageBringsItsHostnameBack() {
+        BoxMachine box = openRiding();
+        long generation = shop().generation();
+        var removal = fleet.operator().remove(List.of(SHOP));
+
+        assertThat(runUntil(removal::isOver)).as("a beat, and no lease").isLessThan(8);
+        splitOff(box, seconds(60));
+
+        assertThat(removal.succeeded()).isTrue();
+        assertThat(history.binding(0).generation()).isEqualTo(generation);
+        runFor(30);
+        assertThat(get()).isNotInstanceOf(Answer.Served.class);
+    }
+
+    @Test
     void aSlotWaitsForEveryUnconfirmedOwnerThatItHasHad() {
         BoxMachine first = openRiding();
         first.powerOff();

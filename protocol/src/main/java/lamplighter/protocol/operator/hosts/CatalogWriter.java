@@ -29,6 +29,7 @@ import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Spans;
 import org.jspecify.annotations.Nullable;
@@ -199,9 +200,9 @@ final class CatalogWriter {
         return raised.containsKey(slot);
     }
 
-    /** For an edit: whether the roster that was read beside its draft has an unconfirmed box. */
-    boolean sawUnconfirmedBox() {
-        return !session.rosters().roster().unconfirmed().isEmpty();
+    /** For an edit: the roster that was read beside its draft. */
+    Roster roster() {
+        return session.rosters().roster();
     }
 
     /** A version of the catalog that has every edit answered so far. Any thread may ask. */

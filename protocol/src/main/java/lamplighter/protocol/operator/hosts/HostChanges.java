@@ -17,6 +17,7 @@ import lamplighter.protocol.operator.Session;
 public final class HostChanges {
     private final Context context;
     private final CatalogWriter writer;
+    private final Riders riders;
     private final BooleanSupplier awaited;
 
     /** @param moved taken from another app */
@@ -26,12 +27,13 @@ public final class HostChanges {
     public record Collected(long forgotten, long kept) {}
 
     public HostChanges(Context context) {
-        this(context, new CatalogWriter(context), () -> true);
+        this(context, new CatalogWriter(context), new Riders(context), () -> true);
     }
 
-    private HostChanges(Context context, CatalogWriter writer, BooleanSupplier awaited) {
+    private HostChanges(Context context, CatalogWriter writer, Riders riders, BooleanSupplier awaited) {
         this.context = context;
         this.writer = writer;
+        this.riders = riders;
         this.awaited = awaited;
     }
 
@@ -40,7 +42,7 @@ public final class HostChanges {
      * it elsewhere, and gone on to other changes.
      */
     public HostChanges whileAwaited(BooleanSupplier stillAwaited) {
-        return new HostChanges(context, writer, stillAwaited);
+        return new HostChanges(context, writer, riders, stillAwaited);
     }
 
     /**
@@ -88,7 +90,7 @@ public final class HostChanges {
      * the catalog does not know is most likely misspelt, and refuses them all with {@code NOT_FOUND}.
      */
     public CompletableFuture<Integer> remove(List<String> hostnames, Progress progress) {
-        return new Removal(context, writer, new FirstRead(awaited), progress).run(hostnames);
+        return new Removal(context, writer, new FirstRead(awaited), progress).run(hostnames, riders);
     }
 
     /** Removes the app's hostnames and its state, and completes with how many hostnames it had. */

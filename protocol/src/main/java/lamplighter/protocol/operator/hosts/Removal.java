@@ -15,6 +15,7 @@ import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class Removal {
 
     private @Nullable LargeMove unchecked;
     private boolean isChecked;
-    private boolean mayBeRidden;
+    private Roster roster = Roster.EMPTY;
 
     /**
      * @param movingWildcards their moves are finished first, so that a stream of removals cannot keep one from ending
@@ -57,11 +58,11 @@ final class Removal {
     }
 
     /** Completes with how many were live or moving. */
-    CompletableFuture<Integer> run(List<String> hostnames) {
+    CompletableFuture<Integer> run(List<String> hostnames, Riders riders) {
         return writer.edit(CatalogDraft.withWildcards(hostnames), progress, draft -> {
                     firstRead.fix(draft, hostnames);
                     refuseUnknown(hostnames);
-                    mayBeRidden = writer.sawUnconfirmedBox();
+                    roster = writer.roster();
                     unchecked = isChecked ? null : largeMove(draft, hostnames);
                     return round(draft, unchecked == null ? hostnames : List.of());
                 })
@@ -70,23 +71,15 @@ final class Removal {
                     isChecked = true;
                     return large == null
                             ? carryOn(round)
-                                    .thenCompose(_ -> awaitRiders(hostnames))
+                                    .thenCompose(_ -> riders.await(roster, slotsOf(hostnames)))
                                     .thenApply(_ -> taken.size())
-                            : Session.once(context, large::check).thenCompose(_ -> run(hostnames));
+                            : Session.once(context, large::check).thenCompose(_ -> run(hostnames, riders));
                 });
     }
 
     /** Tombstones count too, so that a repeat waits as well. */
-    private CompletableFuture<Void> awaitRiders(List<String> hostnames) {
-        return mayBeRidden
-                ? Riders.await(
-                        context,
-                        hostnames.stream()
-                                .flatMap(hostname -> firstRead.rowsOf(hostname).stream())
-                                .filter(row -> row.floor() != Row.NEVER_LIVE)
-                                .map(Row::slot)
-                                .toList())
-                : Futures.done();
+    private List<Integer> slotsOf(List<String> hostnames) {
+        return LargeMove.slotsOf(hostnames.stream().flatMap(hostname -> firstRead.rowsOf(hostname).stream()));
     }
 
     /** Null unless the hostnames that fall to other apps' wildcards make one. */

@@ -1,48 +1,180 @@
 package lamplighter.protocol.operator.hosts;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lamplighter.protocol.Context;
+import lamplighter.protocol.calls.Futures;
+import lamplighter.protocol.membership.Beat;
+import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.ownership.Binding;
+import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.time.LocalTick;
 
-/** Waits for unconfirmed boxes. One that is cut off with its edges hears of no change to the catalog, and serves on. */
+/**
+ * Waits for the boxes that may ride out an outage. One that is cut off with its edges hears of no change to the catalog, and
+ * serves on for any time. Until it is sealed, only its next beat tells it from one that is well.
+ *
+ * <p>Changes that wait together share their reads.
+ */
 final class Riders {
     /** Longer than an orphan may take to be rebound. */
     private static final Duration LIMIT = Duration.ofSeconds(90);
 
-    private Riders() {}
+    /** A site that reaches the bucket this long after a change has had its edges poll the catalog twice. */
+    private static final Duration EDGES_FOLLOW = Duration.ofSeconds(1);
 
-    /** Completes once none of these slots may be served by one. */
-    static CompletableFuture<Void> await(Context context, List<Integer> slots) {
-        var waiting = new TreeSet<>(slots);
-        return Session.once(
-                context,
-                session -> session.await(
-                        LIMIT,
-                        () -> ("the change is saved, but an unconfirmed box may still serve slot %d as before; see"
+    private static final Duration POLL = Duration.ofMillis(400);
+
+    private final Context context;
+    private final List<Wait> waits = new ArrayList<>();
+    private boolean polling;
+
+    private final class Wait {
+        final LocalTick began = context.now();
+        final CompletableFuture<Void> result = new CompletableFuture<>();
+        final TreeSet<Integer> unread;
+
+        /** The owners of the slots, past and present, that may still be riding. Each with one of those slots. */
+        final Map<Owner, Integer> owners = new LinkedHashMap<>();
+
+        /** The sequence of each one's beat when this wait first read it. */
+        final Map<Owner, Long> firstBeats = new HashMap<>();
+
+        Wait(List<Integer> slots) {
+            unread = new TreeSet<>(slots);
+        }
+
+        void noteOwners(Map<Integer, Binding> bindings) {
+            for (int slot : unread) {
+                Binding binding = bindings.get(slot);
+                if (binding == null) {
+                    result.completeExceptionally(
+                            OperatorException.damage("the change is saved, but " + Slots.damageTo(slot)));
+                    return;
+                }
+                Stream.concat(binding.awaits().stream(), Stream.ofNullable(binding.owner()))
+                        .forEach(owner -> owners.putIfAbsent(owner, slot));
+            }
+            unread.clear();
+        }
+
+        void review(Roster roster, Map<String, Beat> beats) {
+            owners.keySet()
+                    .removeIf(owner -> roster.hasLeft(owner)
+                            ? roster.knowsStopped(owner)
+                            : isInTouch(owner, Optional.ofNullable(beats.get(owner.box()))));
+            if (owners.isEmpty()) {
+                result.complete(null);
+            } else if (context.elapsed(began, LIMIT)) {
+                var first = owners.entrySet().iterator().next();
+                result.completeExceptionally(new OperatorException(
+                        OperatorException.Kind.UNAVAILABLE,
+                        ("the change is saved, but %s may be cut off, and still serve slot %d as before; see"
                                         + " 'lamplighter status', and try again")
-                                .formatted(waiting.first()),
-                        () -> session.roster()
-                                .thenCompose(roster -> dropUnridden(session, roster, waiting))
-                                .thenApply(_ -> waiting.isEmpty())));
+                                .formatted(first.getKey().box(), first.getValue())));
+            }
+        }
+
+        /** One whose beat does not ride out stops with its lease, unless it reaches the bucket again. */
+        private boolean isInTouch(Owner owner, Optional<Beat> stored) {
+            return stored.filter(beat -> beat.incarnation().equals(owner.incarnation()) && beat.verdict() == null)
+                    .filter(beat -> beat.witnesses() == null
+                            || !beat.witnesses().ridesOut()
+                            || beat.sequence() > firstBeats.computeIfAbsent(owner, _ -> beat.sequence()))
+                    .isPresent();
+        }
     }
 
-    private static CompletableFuture<Void> dropUnridden(Session session, Roster roster, SortedSet<Integer> waiting) {
-        var slots = new Slots(session, Progress.NONE);
-        return session.each(
-                List.copyOf(waiting),
-                "",
-                Progress.NONE,
-                slot -> slots.read(slot).thenAccept(stored -> {
-                    if (stored.binding().rider(roster).isEmpty()) {
-                        waiting.remove(slot);
-                    }
+    Riders(Context context) {
+        this.context = context;
+    }
+
+    /**
+     * Call it after a change. Completes once no box can ride on with one of these slots, and a catalog from before that.
+     *
+     * @param roster one that was read beside the catalog
+     */
+    CompletableFuture<Void> await(Roster roster, List<Integer> slots) {
+        if (roster.unconfirmed().isEmpty() && roster.members().stream().noneMatch(roster::mayRide)) {
+            return Futures.done();
+        }
+        return Futures.sleep(context, roster.settings().rideOut() ? EDGES_FOLLOW : Duration.ZERO)
+                .thenCompose(_ -> {
+                    var wait = new Wait(slots);
+                    waits.add(wait);
+                    pollUnlessIdle();
+                    return wait.result;
+                });
+    }
+
+    private void pollUnlessIdle() {
+        if (polling || waits.isEmpty()) {
+            return;
+        }
+        polling = true;
+        var _ = Session.once(context, this::poll).whenComplete((_, failure) -> {
+            if (failure != null) {
+                waits.forEach(wait -> wait.result.completeExceptionally(Futures.cause(failure)));
+                waits.clear();
+            }
+            polling = false;
+            pollUnlessIdle();
+        });
+    }
+
+    /** It ends with the waits that it began with, so that a steady stream of them grows no endless chain of futures. */
+    private CompletableFuture<Void> poll(Session session) {
+        List<Wait> first = List.copyOf(waits);
+        return Futures.until(
+                session.context(),
+                POLL,
+                () -> review(session, List.copyOf(waits)).thenApply(_ -> {
+                    waits.removeIf(wait -> wait.result.isDone());
+                    return first.stream().allMatch(wait -> wait.result.isDone());
                 }));
+    }
+
+    private static CompletableFuture<Void> review(Session session, List<Wait> round) {
+        var slots = new Slots(session, Progress.NONE);
+        var bindings = new HashMap<Integer, Binding>();
+        var beats = new HashMap<String, Beat>();
+        return session.roster()
+                .thenCompose(roster -> session.each(
+                                round.stream()
+                                        .flatMap(wait -> wait.unread.stream())
+                                        .collect(toCollection(TreeSet::new)),
+                                "",
+                                Progress.NONE,
+                                slot -> slots.find(slot)
+                                        .thenAccept(found ->
+                                                found.ifPresent(stored -> bindings.put(slot, stored.binding()))))
+                        .thenRun(() -> round.forEach(wait -> wait.noteOwners(bindings)))
+                        .thenCompose(_ -> session.each(
+                                round.stream()
+                                        .flatMap(wait -> wait.owners.keySet().stream())
+                                        .filter(owner -> !roster.hasLeft(owner))
+                                        .map(Owner::box)
+                                        .collect(toCollection(TreeSet::new)),
+                                "",
+                                Progress.NONE,
+                                box -> new Beats(session)
+                                        .read(box)
+                                        .thenAccept(found -> found.ifPresent(stored -> beats.put(box, stored.beat())))))
+                        .thenRun(() -> round.forEach(wait -> wait.review(roster, beats))));
     }
 }
