@@ -41,6 +41,9 @@ public final class SparePages {
     private CompletableFuture<Void> lastCall = Futures.done();
     private boolean listed;
 
+    /** The recovery since which {@link #existing} has been kept. An edge's writer outlives a restore, and its keys may not. */
+    private long recovered;
+
     public SparePages(Session session) {
         this.session = session;
     }
@@ -85,6 +88,11 @@ public final class SparePages {
     }
 
     private CompletableFuture<Void> makeKeys(CatalogHead head) {
+        if (head.recovered() != recovered) {
+            recovered = head.recovered();
+            existing.clear();
+            listed = false;
+        }
         List<Integer> lacking = IntStream.concat(
                         head.pages().stream().filter(PageRef::isBySlot).mapToInt(PageRef::number),
                         head.log().stream().mapToInt(row -> PageRef.ofSlot(row.slot())))

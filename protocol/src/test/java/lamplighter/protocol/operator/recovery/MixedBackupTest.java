@@ -576,6 +576,28 @@ class MixedBackupTest {
     }
 
     @Test
+    void andThoughTheirWriterHasOutlivedARestoreThatTookItsSpareKeys() {
+        world.await(cluster.changes.raiseSlotLimit(64));
+        world.await(cluster.changes.tidied());
+        Runnable backup = copy("");
+        cluster.add(TestCluster.numbered("lost", 64));
+        world.await(cluster.changes.tidied());
+        backup.run();
+        cluster.recover();
+        world.await(cluster.changes.confirmLostApps());
+        cluster.add(TestCluster.numbered("lost", 64));
+        world.await(cluster.changes.tidied());
+
+        List<String> listing = world.keys("catalog/");
+        cluster.add(TestCluster.numbered("new", 3000));
+        world.await(cluster.changes.tidied());
+        world.keys("catalog/").stream().filter(key -> !listing.contains(key)).forEach(world::erase);
+
+        assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(cluster.rows()).hasSize(9 + 64 + 3000);
+    }
+
+    @Test
     void andThoughTheirWriterDiesJustAfterItsHead() {
         cluster.add(TestCluster.numbered("old", 3000));
         cluster.add(TestCluster.numbered("logged", 400));
