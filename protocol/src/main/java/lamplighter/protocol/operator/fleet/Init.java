@@ -17,14 +17,16 @@ import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Cluster;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.RosterHead;
 import lamplighter.protocol.time.StoreTime;
 
 /**
- * Makes a cluster in the bucket, unless there is one. The {@code cluster} object is written last, so an interrupted
- * run is finished by the next; and once it exists nothing is created again, because a missing object is then damage.
+ * Makes a cluster in the bucket, unless there is one. The {@code cluster} object is written after the others, so an
+ * interrupted run is finished by the next; and once it exists nothing but a spare copy is created, because a missing object is
+ * then damage.
  */
 public final class Init {
     /** @param created false if the cluster was there already */
@@ -48,10 +50,27 @@ public final class Init {
                         ? hasBeenInUse().thenCompose(used -> used ? refuse() : create(slotLimit, now))
                         : completedFuture(false))
                 .thenCompose(created -> session.catalog(IntStream.empty())
-                        .thenApply(catalog -> new Result(
-                                requireNonNull(session.rosters().head()).cluster(),
-                                created,
-                                catalog.head().slotLimit())));
+                        .thenCompose(catalog -> saveChoices()
+                                .thenApply(_ -> new Result(
+                                        requireNonNull(session.rosters().head()).cluster(),
+                                        created,
+                                        catalog.head().slotLimit()))));
+    }
+
+    /** So that a lost roster loses no settings. Beside releases that do not keep the copy up, it would mislead a recovery. */
+    private CompletableFuture<Void> saveChoices() {
+        return Futures.object(context, Cluster.KEY)
+                .thenCompose(found -> found.flatMap(object -> Json.decode(object.body(), Cluster.class))
+                                .filter(cluster -> cluster.format() == Cluster.FORMAT)
+                                .isPresent()
+                        ? session.choicesCopy()
+                                .read()
+                                .thenCompose(copy -> copy.isPresent()
+                                        ? Futures.done()
+                                        : session.choicesCopy()
+                                                .save(RosterChoices.of(
+                                                        session.rosters().roster())))
+                        : Futures.done());
     }
 
     /** Only a cluster leaves spare copies, and its boxes write one again if the bucket is emptied under them. */

@@ -315,6 +315,15 @@ class RecoveryTest {
     }
 
     @Test
+    void aClusterWhoseSettingsNobodyHasChangedLosesNothingWithItsRoster() {
+        var untouched = new TestCluster(1, 4);
+        untouched.add("shop.example", null);
+        untouched.world.erase(RosterHead.KEY);
+
+        assertThat(untouched.recover().losses()).isEmpty();
+    }
+
+    @Test
     void withNoSettingsLeftARecoveryNeedsTheOperatorsWord() {
         List.of("a", "b").forEach(cluster::powerOff);
         world.runFor(Duration.ofSeconds(1));
