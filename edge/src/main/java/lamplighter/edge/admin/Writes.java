@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code PUT} and {@code DELETE /v1/hostnames/NAME}, and {@code DELETE /v1/apps/NAME}. All are idempotent, and answer once
- * the bucket has the change. With {@code ?wait=D} the first two answer once this edge acts on it too, or else 202 after that long.
+ * the bucket has the change. With {@code ?wait=D} they answer once this edge acts on it too, or else 202 after that long.
  */
 final class Writes {
     private static final int MOST_AT_ONCE = 1024;
@@ -90,36 +90,50 @@ final class Writes {
     void delete(Exchange exchange) {
         parse(
                 exchange,
-                request -> run(exchange, () -> changes.remove(request.hostname(), exchange::isOpen), (_, failure) -> {
-                    if (failure != null && !isNotFound(failure)) {
-                        report(exchange, failure);
-                        return;
-                    }
-                    Duration maxWait = request.maxWait();
-                    BooleanSupplier followed = changes.followed();
-                    await(
-                            exchange,
-                            deadline(maxWait == null ? Duration.ZERO : maxWait),
-                            () -> maxWait == null || (followed.getAsBoolean() && ownRow(request.hostname()) == null),
-                            gone -> exchange.json(gone ? 200 : 202, Map.of("hostname", request.hostname())));
-                }));
+                request -> run(
+                        exchange,
+                        () -> changes.remove(request.hostname(), exchange::isOpen),
+                        (_, failure) -> answerOnceGone(
+                                exchange,
+                                failure,
+                                request.maxWait(),
+                                () -> ownRow(request.hostname()) == null,
+                                Map.of("hostname", request.hostname()))));
     }
 
     void deleteApp(Exchange exchange) {
         String app;
+        Duration maxWait;
         try {
             app = AppName.check(exchange.rest());
+            maxWait = maxWait(exchange);
         } catch (IllegalArgumentException e) {
             exchange.error(400, String.valueOf(e.getMessage()));
             return;
         }
-        run(exchange, () -> changes.deleteApp(app, exchange::isOpen), (_, failure) -> {
-            if (failure != null && !isNotFound(failure)) {
-                report(exchange, failure);
-            } else {
-                exchange.json(200, Map.of("app", app));
-            }
-        });
+        run(
+                exchange,
+                () -> changes.deleteApp(app, exchange::isOpen),
+                (_, failure) -> answerOnceGone(exchange, failure, maxWait, () -> true, Map.of("app", app)));
+    }
+
+    /** @param isGone asked once this edge has followed the change */
+    private void answerOnceGone(
+            Exchange exchange,
+            @Nullable Throwable failure,
+            @Nullable Duration maxWait,
+            BooleanSupplier isGone,
+            Map<String, String> reply) {
+        if (failure != null && !isNotFound(failure)) {
+            report(exchange, failure);
+            return;
+        }
+        BooleanSupplier followed = changes.followed();
+        await(
+                exchange,
+                deadline(maxWait == null ? Duration.ZERO : maxWait),
+                () -> maxWait == null || (followed.getAsBoolean() && isGone.getAsBoolean()),
+                gone -> exchange.json(gone ? 200 : 202, reply));
     }
 
     private boolean isServed(Assignment assignment) {
@@ -138,9 +152,7 @@ final class Writes {
     private static void parse(Exchange exchange, Consumer<Request> then) {
         Request request;
         try {
-            String wait = exchange.query("wait");
-            request = new Request(
-                    Hostname.normalise(exchange.rest()), body(exchange.body()), wait == null ? null : maxWait(wait));
+            request = new Request(Hostname.normalise(exchange.rest()), body(exchange.body()), maxWait(exchange));
         } catch (IllegalArgumentException e) {
             exchange.error(400, String.valueOf(e.getMessage()));
             return;
@@ -162,7 +174,11 @@ final class Writes {
         return body.app() == null ? body : new Body(AppName.check(body.app()), body.replace());
     }
 
-    private static Duration maxWait(String text) {
+    private static @Nullable Duration maxWait(Exchange exchange) {
+        String text = exchange.query("wait");
+        if (text == null) {
+            return null;
+        }
         Duration maxWait = Durations.parse(text);
         if (maxWait.isNegative() || maxWait.compareTo(LONGEST_WAIT) > 0) {
             throw new IllegalArgumentException("wait must be from 0 to " + Durations.format(LONGEST_WAIT));

@@ -150,6 +150,21 @@ class EdgeApiTest implements Changes {
     }
 
     @Test
+    void theDeletionOfAnAppWaitsForThisEdgeIfItIsAskedTo() {
+        assertThat(send("DELETE", "/v1/apps/shop?wait=soon", "").join().statusCode())
+                .isEqualTo(400);
+        assertThat(written).isEmpty();
+
+        behind = true;
+        assertThat(send("DELETE", "/v1/apps/shop", "").join().statusCode()).isEqualTo(200);
+        assertThat(send("DELETE", "/v1/apps/shop?wait=100ms", "").join().statusCode())
+                .isEqualTo(202);
+        behind = false;
+        assertThat(send("DELETE", "/v1/apps/shop?wait=1m", "").join().statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
     void aViewFromBeforeTheChangeSatisfiesNoWait() {
         behind = true;
 
