@@ -18,6 +18,6 @@ and says so. A new hostname then needs a named app until `apps confirm-lost`.
 
 The mark names slot 0 and looks like an app. Counted as either, it would make a second `recover` of an empty catalog report a lost slot, and move each imported app on by one slot. So it counts as neither.
 
-**Test.** `MixedBackupTest.norAfterAnOldBackupOrAnEmptyDisk`.
+**Test.** `MixedBackupTest.norAfterAnOldBackupOrAnEmptyDisk`. With the mark left out, both its cases were seen to fail, since the addition is not refused. With the mark counted as an app, one fails.
 
 **Cost.** One more command after every `recover`, even when only the roster was lost. Until it is run, additions that name no app are refused, through the edge's API too. Commands and edges of 0.4.0 do not heed the mark.

@@ -21,3 +21,6 @@ in any slot, and not only in the same one. An imported app still gets a new user
 
 **This fix was broken** by an independent test. With the head and its copy lost, an import put a successor without state in another slot, and it got the deleted app's user, though the old slot knew of the deletion.
 Lost rows now count as a collection if any slot lists a deletion. In that case a living app without state that is imported into another slot gets a new user. `soIsOneThatComesBackInAnotherSlot` has this order too.
+
+**What is open.** A roster write by 0.4.0 drops `collected`, and a box that does not know it takes another slot for another app. That locks the app out of its files, and gives them to nobody else.
+That release also drops new fields of bindings and of `rosters/choices`, so only the catalog could keep the number, and boxes would have to read it at each app's start. `AppLifeTest.soItIsThoughAnOlderReleaseHasWrittenTheRoster` is expected to fail.

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Json;
 import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.roster.RosterHead;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AppLifeTest {
     private static final String SHOP = "shop.example";
@@ -79,6 +83,28 @@ class AppLifeTest {
 
     @Test
     void anAppThatIsImportedIntoAnotherSlotAfterARestoreIsTheSame() {
+        assertThat(isTheSameAfterARestoreAndAnImport(_ -> {})).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F214-restore-locks-living-apps-out.md", withExceptions = Gap.class)
+    void soItIsThoughAnOlderReleaseHasWrittenTheRoster() {
+        boolean same = isTheSameAfterARestoreAndAnImport(world -> {
+            String stored = new String(world.body(RosterHead.KEY), UTF_8);
+            String rewritten = stored.replaceFirst(",\"collected\":[0-9]+", "");
+            assertThat(rewritten).isNotEqualTo(stored);
+            world.store(RosterHead.KEY, rewritten.getBytes(UTF_8));
+        });
+        if (!same) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    private static boolean isTheSameAfterARestoreAndAnImport(Consumer<TestWorld> afterTheRecovery) {
         var cluster = new TestCluster(1, 4);
         cluster.add("old.example", null);
         cluster.startBoxes("a");
@@ -90,12 +116,13 @@ class AppLifeTest {
         cluster.world.keys("").forEach(cluster.world::erase);
         backup.forEach(cluster.world::store);
         cluster.recover();
+        afterTheRecovery.accept(cluster.world);
 
         cluster.add("another.example", "another");
         cluster.add(SHOP, SHOP);
 
         assertThat(shop(cluster).slot()).isNotEqualTo(before.slot());
-        assertThat(shop(cluster).continues(before.mark())).isTrue();
+        return shop(cluster).continues(before.mark());
     }
 
     @Test
