@@ -60,7 +60,9 @@ class AppLifeTest {
                 "recover collect add",
                 "collect recover add",
                 "collect add recover",
-                "add lose recover add"
+                "add lose recover add",
+                "add lose recover recover add",
+                "add lose recover add recover"
             })
     void soIsOneThatComesBackInAnotherSlot(String steps) {
         TestCluster cluster = clusterWithShop(4);

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.bucket.GetResult;
@@ -42,6 +43,9 @@ final class Salvage {
      */
     private static final long SLACK = 10_000;
 
+    /** An app without hostnames, under a name that no app can have. See {@link #notingLostDeletions}. */
+    private static final String FORGOT = "-forgot";
+
     private final Session session;
     private final Context context;
     private final Progress progress;
@@ -61,7 +65,7 @@ final class Salvage {
 
     /**
      * @param floor above every generation, epoch and catalog version that has been issued
-     * @param collected the generation of the catalog's last collection, or 0
+     * @param collected the generation of the catalog's last collection or loss of rows, or 0
      */
     record Repair(long floor, StoreTime now, int slots, long hostnames, long collected) {}
 
@@ -183,11 +187,23 @@ final class Salvage {
                         outcome instanceof ConditionalWrite.Landed ? Futures.done() : disown(slot, apps, version));
     }
 
+    /**
+     * Losing a deleted app's rows lets its name change slots, as collecting them does. A row keeps the floor of the recovery
+     * that found such a loss, since the next one finds a catalog that is whole.
+     */
+    private Stream<Row> notingLostDeletions(DamagedCatalog catalog, List<Row> rows) {
+        return catalog.isWhole() || !state.knowsOfDeletions()
+                ? rows.stream()
+                : Stream.concat(
+                        rows.stream().filter(row -> !row.app().equals(FORGOT)),
+                        Stream.of(new Row(FORGOT, FORGOT, 0, floor, Row.Status.REMOVED, floor)));
+    }
+
     private CompletableFuture<Repair> rebuildCatalog(DamagedCatalog catalog, int slots, StoreTime now) {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
         stayAbove(catalog.version());
         SurvivingState.Matched matched = state.match(catalog.rows(state));
-        List<Row> rows = catalog.withStrays(matched.rows(), state).stream()
+        List<Row> rows = notingLostDeletions(catalog, catalog.withStrays(matched.rows(), state))
                 .map(row -> row.with(row.status(), floor))
                 .toList();
         var lost = new ArrayList<>(catalog.losses());
@@ -209,10 +225,10 @@ final class Salvage {
                 List.of(),
                 0);
         var revision = new Revision(empty, rows, List.of(), totals, context.uniqueId(), false);
-        // Losing a deleted app's rows lets its name change slots, as collecting them does.
-        long collected = !catalog.isWhole() && state.knowsOfDeletions()
-                ? floor
-                : GenerationFloor.reachedAmong(rows).generation();
+        long collected = rows.stream()
+                .filter(row -> row.app().equals(FORGOT))
+                .mapToLong(Row::floor)
+                .reduce(GenerationFloor.reachedAmong(rows).generation(), Math::max);
         var commit = new Commit(session, progress);
         // The slots and this head were read under our halt, or else a rival has finished and they may not match.
         return halt.confirm()
