@@ -126,16 +126,18 @@ class HostChangesTest {
         cluster.add("first.example", null);
         world.takeCalls();
 
-        cluster.add("second.example", null);
+        world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "no read is answered"));
+        var addition = cluster.changes.add(List.of(new Assignment("second.example", null)), false, Progress.NONE);
+        world.runFor(Duration.ofSeconds(1));
 
-        List<TestWorld.Call> gets = world.takeCalls().stream()
-                .filter(call -> call.kind().equals("get") && !call.key().equals(CatalogHead.COPY_KEY))
-                .filter(call -> !call.key().startsWith(PageRef.SPARE_PREFIX))
-                .toList();
-        assertThat(gets).anyMatch(call -> call.key().startsWith(PageRef.PREFIX));
-        assertThat(gets.getFirst().key())
+        assertThat(world.takeCalls())
+                .filteredOn(call -> call.kind().equals("get"))
+                .extracting(TestWorld.Call::key)
+                .contains(RosterHead.KEY, CatalogHead.KEY)
                 .as("the pages do not wait for the head")
-                .startsWith(PageRef.PREFIX);
+                .anyMatch(key -> key.startsWith(PageRef.PREFIX));
+        world.failWith(null);
+        assertThat(world.await(addition).added()).isOne();
     }
 
     @Test
@@ -210,9 +212,11 @@ class HostChangesTest {
     @Test
     void initNeverPapersOverDamage() {
         cluster.add("a.example", null);
+        world.await(cluster.changes.tidied());
         world.erase(RosterHead.KEY);
+        List<String> before = world.keys("");
 
         assertThatThrownBy(() -> world.await(Init.run(cluster.context, 4))).hasMessageContaining("lamplighter recover");
-        assertThat(world.keys(RosterHead.KEY)).isEmpty();
+        assertThat(world.keys("")).isEqualTo(before).doesNotContain(RosterHead.KEY);
     }
 }
