@@ -8,6 +8,15 @@ import java.util.function.Predicate;
 public final class RosterHistory {
     private RosterHistory() {}
 
+    /** No later epoch of that head has changed the settings or the drained boxes. */
+    public static long lastChoice(RosterHead head) {
+        return head.epoch()
+                - head.steps().reversed().stream()
+                        .map(RosterHead.Step::change)
+                        .takeWhile(change -> change.settings() == null && change.drained() == null)
+                        .count();
+    }
+
     /** Whether the test held for that roster, or for any since. Empty if some of them can no longer be worked out. */
     public static Optional<Boolean> everHeld(Roster earlier, RosterHead head, Predicate<Roster> test) {
         List<RosterHead.Step> steps = head.steps();

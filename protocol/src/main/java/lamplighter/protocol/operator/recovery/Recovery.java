@@ -19,6 +19,7 @@ import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.roster.RosterHead;
+import lamplighter.protocol.roster.RosterHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,9 +125,12 @@ public final class Recovery {
     private CompletableFuture<Void> findChoices() {
         return session.choicesCopy().read().thenCompose(copy -> {
             choices = RosterChoices.of(session.rosters().roster());
-            if (copy.isPresent() && copy.get().epoch() > choices.epoch()) {
+            RosterHead head = session.rosters().head();
+            // Halts, ours too, and unwitting wardens have raised the epoch of a restored roster, and chosen nothing.
+            if (copy.isPresent()
+                    && copy.get().epoch() > (head == null ? choices.epoch() : RosterHistory.lastChoice(head))) {
                 choices = copy.get();
-            } else if (session.rosters().head() == null) {
+            } else if (head == null) {
                 return losses.add(List.of(
                         "the roster was lost, and no copy of its settings was found: they are at their defaults,"
                                 + " and no box is drained; see 'lamplighter cluster show'"));

@@ -22,6 +22,7 @@ import lamplighter.protocol.cluster.Profile;
 import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.fleet.Init;
@@ -147,6 +148,35 @@ class RecoveryTest {
 
         assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
         assertThat(cluster.status().roster().drained()).containsExactly("b");
+    }
+
+    @Test
+    void theSettingsThatBoxesKnowOutrankAnOlderRosterHoweverOftenThatIsHalted() {
+        Runnable restore = world.backUp();
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
+        world.runFor(Duration.ofSeconds(3));
+        restore.run();
+        world.runFor(Duration.ofSeconds(3));
+
+        cluster.recover();
+
+        assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void butAnOlderCopyOutranksNoLaterSetting(int secondsSince) {
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(800)));
+        byte[] copy = world.body(RosterChoices.KEY);
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
+        world.runFor(Duration.ofSeconds(secondsSince));
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.runFor(Duration.ofSeconds(1));
+        world.store(RosterChoices.KEY, copy);
+
+        cluster.recover();
+
+        assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
     }
 
     @Test
