@@ -46,6 +46,7 @@ class LateClaimsTest extends Incident {
         BoxMachine slow = fleet.boxes().getFirst();
         slow.uplink().slow(seconds(2.2), FOR_GOOD);
         runFor(15);
+        slow.uplink().delayRequests("put apps/", seconds(4), seconds(10)); // Or its claims may beat the standbys'.
         fleet.boxes().get(1).terminate(() -> {});
         runFor(30);
         Roster roster = history.roster();

@@ -140,9 +140,10 @@ class OwnershipCounterexamplesTest extends Incident {
         runFor(0.6);
 
         dead.powerOff();
+        runUntil(() -> count(Event.CLAIM_LOST) > 0);
+        assertThat(owner()).as("the claim lost to the commit, and to no rival").isSameAs(dead);
         runUntilShopLeaves(dead);
 
-        assertThat(count(Event.CLAIM_LOST)).isEqualTo(1);
         assertThat(shopsCount()).isPositive();
     }
 

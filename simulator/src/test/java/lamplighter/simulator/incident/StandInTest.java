@@ -60,6 +60,7 @@ class StandInTest extends Incident {
         open(8, 0);
         BoxMachine box = bystanders().getFirst();
         IncarnationHistory life = lifeOf(box);
+        runUntilItHasBeaten(box); // A beat on its way would make the lost one again.
         box.powerOff();
         allBut(box).forEach(other -> other.uplink().cut(seconds(1.5)));
         fleet.store().table().lose(Beat.key(box.name()));
