@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.membership.Beat;
@@ -204,8 +205,15 @@ public enum Damage implements Fault {
             if (seen || before == null || after == null || !key.startsWith(Binding.PREFIX)) {
                 return;
             }
+            int slot = Integer.parseInt(key.substring(Binding.PREFIX.length()));
+            Map<String, byte[]> old = statesIn(slot, before);
+            Map<String, byte[]> saved = statesIn(slot, after);
+            Predicate<String> committed = app -> ModelApps.countIn(saved.get(app)) > ModelApps.countIn(old.get(app));
+            if (saved.keySet().stream().noneMatch(committed)) {
+                return; // Going through the catalog at each of thousands of claims would take many minutes.
+            }
             for (Row row : schedule.history.catalog().liveRows()) {
-                if (!seen && key.equals(Binding.key(row.slot())) && countIn(row, after) > countIn(row, before)) {
+                if (!seen && row.slot() == slot && committed.test(row.app())) {
                     seen = true;
                     schedule.during(schedule.random.seconds(0.1, 1), () -> putBack(schedule, row, before));
                 }
@@ -215,10 +223,10 @@ public enum Damage implements Fault {
         @Override
         public void damaged(String key, @Nullable StoredObject after) {}
 
-        private static long countIn(Row row, StoredObject stored) {
-            return Binding.decode(row.slot(), stored.body())
-                    .map(binding -> ModelApps.countIn(binding.states().get(row.app())))
-                    .orElse(0L);
+        private static Map<String, byte[]> statesIn(int slot, StoredObject stored) {
+            return Binding.decode(slot, stored.body())
+                    .<Map<String, byte[]>>map(Binding::states)
+                    .orElse(Map.of());
         }
     }
 
