@@ -41,16 +41,19 @@ public final class Slots {
                 .toList();
         String write = session.context().uniqueId();
         StoreTime at = session.rosters().storeNow();
+        long floor = session.rosters().roster().floor();
         boolean[] foreseeable = {true};
         return session.each(
                         unopened,
                         "Creating slots",
                         progress,
                         slot -> create(Binding.blank(slot, write, at)).thenAccept(usual -> foreseeable[0] &= usual))
-                .thenCompose(_ -> session.amendRoster(roster -> roster.slots() < count
+                .thenCompose(_ -> session.amendRoster(roster -> roster.slots() < count && roster.floor() == floor
                         ? Optional.of(Change.opening(
                                 count, foreseeable[0] ? new InitialBindings(roster.slots(), write, at) : null))
-                        : Optional.empty()));
+                        : Optional.empty()))
+                // The restore before a recovery may have taken the objects away, or put others in their place.
+                .thenCompose(_ -> session.rosters().roster().floor() == floor ? Futures.done() : open(count));
     }
 
     /** Empty if the object is missing or corrupt. */

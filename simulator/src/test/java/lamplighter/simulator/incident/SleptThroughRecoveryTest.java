@@ -9,6 +9,7 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,27 @@ class SleptThroughRecoveryTest extends Incident {
         runUntil(() -> history.roster().named(joiner.name()) != null);
 
         assertThat(history.roster().named(joiner.name()).incarnation()).isNotEqualTo(sealed);
+    }
+
+    /** Here it is a command that sleeps, between creating a slot's object and opening the slot. */
+    @Test
+    void anAdditionOpensNoSlotWhoseObjectTheRestoreTook() {
+        Map<String, StoredObject> backup = fleet.store().table().backup();
+        Command addition = fleet.operator().add(List.of(new Assignment("late.example", null)), false);
+        addition.process().trap("put roster"::equals, () -> {
+            addition.process().pause(seconds(40));
+            fleet.store().table().restore(backup);
+            fleet.operator().recover(_ -> {});
+        });
+
+        complete(addition);
+
+        assertThat(history.roster().floor()).isPositive();
+        assertThat(fleet.store()
+                        .table()
+                        .peek(Binding.key(history.catalog().row("late.example").slot())))
+                .isNotNull();
+        everythingIsServed();
     }
 
     private void sleepThroughRecoveryOf(Map<String, StoredObject> disk) {
