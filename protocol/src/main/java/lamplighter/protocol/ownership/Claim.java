@@ -55,6 +55,8 @@ final class Claim {
     /** Fewer may be bad luck, or have waited for their turns. */
     private static final int COPIES_IN_VAIN = 4;
 
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
+
     private final OwnershipContext ownership;
     private final Context context;
     private final int slot;
@@ -68,6 +70,7 @@ final class Claim {
     private @Nullable Consumer<Job> writeOverEarlyRead;
     private Duration wait = FIRST_WAIT;
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
+    private Scheduler.Timer look = Scheduler.Timer.NONE;
     private boolean tried;
     private boolean queuedAsStandby;
     private boolean wantedMeanwhile;
@@ -200,10 +203,9 @@ final class Claim {
         Binding binding = ownership.reads().check(slot, found);
         Owner owner = binding == null ? null : binding.owner();
         Member heir = ownership.roster().heir(slot);
-        if (found != null && binding != null && ownership.self().equals(owner) && claimed == binding.generation()) {
-            finish(
-                    new Holding(ownership, binding, found.tag(), epoch),
-                    job); // It landed, and an operator has amended it.
+        if (found != null && binding != null && isClaimed(binding)) {
+            // It landed unanswered, or an operator has amended it.
+            finish(new Holding(ownership, binding, found.tag(), epoch), job);
         } else if (found == null || binding == null || !ownership.shouldHold(slot)) {
             finish(null, job);
         } else if (binding.generation() == 0 && heir != null && isFirstStandby() && !leftToFirstHeir) {
@@ -242,16 +244,16 @@ final class Claim {
             RosterHead head = Objects.requireNonNull(ownership.follower().head());
             order.purge().keySet().forEach(app -> ownership.apps().deleted(AppLife.of(app, next, head)));
         }
-        writingSince = context.now();
+        LocalTick began = context.now();
+        writingSince = began;
         writer = job;
-        ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
+        ConditionalWrite write = ConditionalWrite.start(job.context(), next.replacing(tag), outcome -> {
+            look.cancel();
             writingSince = null;
             switch (outcome) {
                 case ConditionalWrite.Landed landed -> {
                     ownership.reads().wrote(next);
-                    context.report(
-                            Event.CLAIMED,
-                            "claimed slot %d at generation %d: %s".formatted(slot, next.generation(), next.cause()));
+                    report(next);
                     finish(new Holding(ownership, next, landed.tag(), epoch), job);
                 }
                 case ConditionalWrite.Lost lost -> {
@@ -260,6 +262,43 @@ final class Claim {
                 }
             }
         });
+        lookWhileUnanswered(tag, began, job, found -> {
+            write.cancel();
+            writingSince = null;
+            report(next);
+            judge(found, epoch, job);
+        });
+    }
+
+    /**
+     * A claim can land though no copy is ever answered, and no standby may then take the slot. One that is seen to have lost
+     * goes on hanging: that is all that tells the fleet not to give the slot back to this box.
+     */
+    private void lookWhileUnanswered(ETag replaced, LocalTick began, Job job, Consumer<GetResult.Found> landed) {
+        Runnable again = () -> lookWhileUnanswered(replaced, began, job, landed);
+        look = context.after(BETWEEN_LOOKS, () -> {
+            if (job.sentSince(began) < COPIES_IN_VAIN) {
+                again.run();
+                return;
+            }
+            look = RetriedReads.object(job.context(), Binding.key(slot), found -> {
+                Binding stored = SlotReads.decode(slot, found);
+                if (found == null || stored == null || found.tag().equals(replaced)) {
+                    again.run();
+                } else if (isClaimed(stored)) {
+                    landed.accept(found);
+                }
+            });
+        });
+    }
+
+    private boolean isClaimed(Binding binding) {
+        return ownership.self().equals(binding.owner()) && claimed == binding.generation();
+    }
+
+    private void report(Binding next) {
+        context.report(
+                Event.CLAIMED, "claimed slot %d at generation %d: %s".formatted(slot, next.generation(), next.cause()));
     }
 
     private String cause(Binding current) {

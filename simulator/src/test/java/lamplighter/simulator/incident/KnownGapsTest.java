@@ -220,6 +220,20 @@ class KnownGapsTest extends Incident {
         demand(serves(owner()), "reads are served through an outage");
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F243-unanswered-claim-keeps-a-slot-dark.md", withExceptions = Gap.class)
+    void aClaimThatLandsUnansweredIsServedThoughItsBoxCannotReadItBack() {
+        open(3, 1);
+        BoxMachine dead = owner();
+        allBut(dead).forEach(box -> box.uplink().delayReplies("put apps/", LOST, seconds(12)));
+        dead.powerOff();
+        runUntilShopLeaves(dead);
+        owner().uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
+        owner().uplink().delayRequests("get apps/", FOR_GOOD, FOR_GOOD);
+
+        demand(within(50, () -> allBut(dead).stream().anyMatch(this::serves)), "an orphan is served within 60 s");
+    }
+
     /** As MinIO does when two wardens in turn die while they write it. */
     @Test
     @ExpectedToFail(value = "journal/bugs/F62-minio-lock-stalls-every-commit.md", withExceptions = Gap.class)

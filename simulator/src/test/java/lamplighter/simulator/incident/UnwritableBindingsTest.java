@@ -191,6 +191,57 @@ class UnwritableBindingsTest extends Incident {
         assertThat(count(Event.RELEASED)).isEqualTo(released);
     }
 
+    @Test
+    void aClaimThatLandsUnansweredIsServed() {
+        open(3, 1);
+        BoxMachine dead = owner();
+        allBut(dead).forEach(box -> box.uplink().delayReplies("put apps/", LOST, FOR_GOOD));
+        dead.powerOff();
+        runUntilShopLeaves(dead);
+        BoxMachine heir = owner();
+
+        assertThat(runUntil(() -> serves(heir))).isLessThan(11);
+        runFor(1);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void soIsOneThatAnOperatorHasAmendedMeanwhile() {
+        open(3, 1);
+        BoxMachine dead = owner();
+        allBut(dead).forEach(box -> box.uplink().delayReplies("put apps/", LOST, FOR_GOOD));
+        dead.powerOff();
+        runUntilShopLeaves(dead);
+        BoxMachine heir = owner();
+        String claim = shop().write();
+
+        fleet.operator().restartApp(SHOP);
+        runFor(2);
+
+        assertThat(shop().write()).isNotEqualTo(claim);
+        assertThat(runUntil(() -> serves(heir))).isLessThan(9);
+    }
+
+    /** Or the box would leave its probation, and the standby would hand the slot back to it. */
+    @Test
+    void oneThatNeverLandsGoesOnHangingAfterAStandbyHasTheSlot() {
+        open(3, 1);
+        BoxMachine dead = owner();
+        dead.powerOff();
+        runUntil(() -> history.roster().standbyNumber(shop().slot()) != 0);
+        String heir = history.roster()
+                .member(history.roster().standbyNumber(shop().slot()))
+                .box();
+        fleet.boxes().stream().filter(box -> box.name().equals(heir)).forEach(UnwritableBindingsTest::losesItsWrites);
+        runUntilShopLeaves(dead);
+        long generation = shop().generation();
+
+        runFor(120);
+
+        assertThat(shop().generation()).isEqualTo(generation);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
     private boolean everySlotHasAnOwnerOutside(List<BoxMachine> dead) {
         return IntStream.range(0, history.roster().slots())
                 .mapToObj(history::owner)
