@@ -1,5 +1,6 @@
 package lamplighter.simulator.check;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import lamplighter.protocol.membership.Beat;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * another incarnation took the name, which leaves nothing to seal.
  */
 final class OnlySealedLeave extends Checker {
+    /** A store that lists a beat as this old, and gives a 404 for it, says what SeaweedFS says of one that was deleted. */
+    private static final Duration OLD_BEAT = Duration.ofMinutes(2);
+
     private final Set<String> left = new HashSet<>();
     private final Set<String> beatless = new HashSet<>();
 
@@ -77,7 +81,8 @@ final class OnlySealedLeave extends Checker {
         if (!history.harm().toMembership()
                 && life != null
                 && !life.isSealed()
-                && !beatless.contains(member.incarnation())) {
+                && !beatless.contains(member.incarnation())
+                && !(afresh && fleet.store().table().hasDenied(Beat.key(member.box()), OLD_BEAT))) {
             throw broken(life + " left the roster unsealed");
         }
         if (afresh || !history.harm().toMembership()) {

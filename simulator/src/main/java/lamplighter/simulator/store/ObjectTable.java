@@ -62,6 +62,7 @@ public final class ObjectTable {
     private final NavigableSet<String> keys = new TreeSet<>();
     private final Map<String, StoredObject> ghosts = new HashMap<>();
     private final Map<String, Long> hiddenUntil = new HashMap<>();
+    private final Map<String, StoredObject> denied = new HashMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private Log log = (_, _, _, _, _) -> {};
     private long clockOffsetMillis;
@@ -159,11 +160,28 @@ public final class ObjectTable {
     GetResult get(String key, @Nullable ETag known) {
         StoredObject found = objects.get(key);
         if (found == null || world.now() < hiddenUntil.getOrDefault(key, 0L)) {
-            return new GetResult.Missing(date());
+            return deny(key);
         }
         return found.tag().equals(known)
                 ? new GetResult.Unchanged(date())
                 : new GetResult.Found(found.body(), found.tag(), found.modified(), date());
+    }
+
+    /** A 404, whether or not the object is there. */
+    GetResult deny(String key) {
+        StoredObject found = objects.get(key);
+        if (found != null) {
+            denied.put(key, found);
+        }
+        return new GetResult.Missing(date());
+    }
+
+    /** Whether the store has given a 404 for the version that it holds, and that version's stamp is so old. */
+    public boolean hasDenied(String key, Duration age) {
+        StoredObject found = objects.get(key);
+        return found != null
+                && found.equals(denied.get(key))
+                && date().since(found.modified()).plus(StoreTime.WOBBLE).compareTo(age) >= 0;
     }
 
     PutResult put(Uplink writer, Write write) {

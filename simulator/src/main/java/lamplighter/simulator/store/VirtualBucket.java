@@ -52,7 +52,7 @@ final class VirtualBucket implements Bucket {
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
         new Exchange<>(Call.GET, "get " + key, () -> store.table().get(key, known), reply, reply::accept)
-                .falselyAnswering(() -> new GetResult.Missing(store.table().date()))
+                .falselyAnswering(() -> store.table().deny(key))
                 .send();
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import lamplighter.protocol.Event;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.link.Refusal;
+import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -17,6 +18,23 @@ import org.junit.jupiter.api.Test;
 
 /** A store that has lost data stops the serving that depends on it, until {@code recover}. */
 class DamageTest extends Incident {
+    @Test
+    void aBeatThatTheStoreDeniesAndListsAsOldDoesNotHoldUpARecovery() {
+        open(3, 1);
+        BoxMachine box = owner();
+        box.powerOff();
+        fleet.operator().recover(_ -> {});
+        runFor(10);
+        fleet.store().hide(Beat.key(box.name()), seconds(30));
+        fleet.store().table().stepClock(seconds(300));
+
+        runUntil(() -> !fleet.operator().isRecovering());
+        box.start();
+
+        runUntil(() -> history.roster().named(box.name()) != null);
+        everythingIsServed();
+    }
+
     @Test
     void anOldDiskStopsTheFleetAndRecoveryStartsAboveEveryGenerationIssued() {
         open(5, 1);
