@@ -234,6 +234,45 @@ class KnownGapsTest extends Incident {
         demand(within(50, () -> allBut(dead).stream().anyMatch(this::serves)), "an orphan is served within 60 s");
     }
 
+    /** An app that has gone to sleep is not woken while its commit is unsettled. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F249-hanging-commit-keeps-an-app-dark.md", withExceptions = Gap.class)
+    void aSlotLeavesABoxWhoseCommitHangs() {
+        open(3, 1);
+        BoxMachine stuck = owner();
+        stuck.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
+        post();
+        assertThat(count(Tenure.Commit.UNKNOWN)).isOne();
+
+        demand(within(60, () -> allBut(stuck).stream().anyMatch(this::serves)), "a box that can serve it does");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F250-fast-date-leaves-a-riders-orphans-dark.md", withExceptions = Gap.class)
+    void aRidingBoxIsReplacedBehindABalancerWhoseClockIsFast() {
+        open(6, 3, 1, RIDING);
+        fleet.store().table().setDateAhead(seconds(30));
+        runFor(30);
+        BoxMachine dead = owner();
+        dead.powerOff();
+        runFor(60);
+
+        assertThat(owner()).isNotEqualTo(dead);
+        demand(get() instanceof Answer.Served, "it is served within 60 s");
+    }
+
+    /** A warden of 0.4.0 clears them, and they are named again. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F259-mixed-wardens-flip-standbys.md", withExceptions = Gap.class)
+    void anUnwellBoxThatHoldsAllItsSlotsGetsNoStandby() {
+        open(3, 1);
+        fleet.boxes().forEach(box -> box.setHealthy(false));
+        runFor(30);
+
+        assertThat(serves(owner())).isTrue();
+        demand(history.roster().standbyNumber(shop().slot()) == 0, "wardens of both releases agree");
+    }
+
     /** As MinIO does when two wardens in turn die while they write it. */
     @Test
     @ExpectedToFail(value = "journal/bugs/F62-minio-lock-stalls-every-commit.md", withExceptions = Gap.class)
