@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +51,11 @@ final class TombstoneCollector {
     private static final int SLOTS_AT_ONCE = 32;
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
     private static final int ROWS_AT_ONCE = 100_000;
+
+    /** Of two with one floor, the row that stays anyway, or that is no hostname's, comes first. */
+    private static final Comparator<Row> BY_FLOOR = Comparator.comparingLong(Row::floor)
+            .thenComparing(row -> !row.isLive())
+            .thenComparing(Row::isOfAHostname);
 
     private final Session session;
     private final CatalogWriter writer;
@@ -231,8 +238,14 @@ final class TombstoneCollector {
                     .filter(isServed)
                     .map(Place::new)
                     .collect(toSet());
+            // By its lowest floor a recovery knows an app's state in a slot that was copied before this collection.
+            var lowest = new HashMap<String, Row>();
+            rows.stream()
+                    .filter(row -> row.status() != Row.Status.DELETED && row.floor() != Row.NEVER_LIVE)
+                    .forEach(row -> lowest.merge(row.app(), row, BinaryOperator.minBy(BY_FLOOR)));
             return rows.stream()
                     .filter(row -> !row.isLive()
+                            && !row.equals(lowest.get(row.app()))
                             && !row.isMoving()
                             && (row.status() == Row.Status.DELETED || served.contains(new Place(row))));
         });

@@ -517,6 +517,33 @@ class MixedBackupTest {
     }
 
     @Test
+    void orThoughACollectionFollowedThatRemoval() {
+        Runnable olderBindings = aWildcardWithState();
+        cluster.remove("one.wild.example");
+        world.await(cluster.changes.collect(0, Progress.NONE));
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(cluster.state("*.wild.example")).isEqualTo("kept");
+    }
+
+    @Test
+    void anAppKeepsAHostnameThatCameToItThoughItsFirstWasCollectedDuringTheCopy() {
+        for (int i = 0; i < 4; i++) {
+            cluster.remove("other0.example");
+            cluster.add("other0.example", "other0.example");
+        }
+        Runnable olderBindings = copy("apps/");
+        cluster.replace("other0.example", SHOP);
+        cluster.remove(SHOP);
+        world.await(cluster.changes.collect(0, Progress.NONE));
+        olderBindings.run();
+
+        assertThat(cluster.recover().losses()).isEmpty();
+        assertThat(cluster.state("other0.example")).isEqualTo("the first customer's");
+    }
+
+    @Test
     void orThoughThatNamesAppWasDeleted() {
         Runnable olderBindings = aWildcardWithState();
         world.await(cluster.changes.deleteApp("other"));
