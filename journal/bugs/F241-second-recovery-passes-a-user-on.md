@@ -9,6 +9,6 @@
 **Fix.** The recovery that finds the loss writes its floor in a row, `-forgot`, in the same write as the catalog. Every later one reads it there. Every release keeps such a row.
 Carrying the old roster's number over would miss a recovery that is interrupted between the catalog and the roster, and one after a lost roster.
 
-**Test.** Two more orders in `AppLifeTest.soIsOneThatComesBackInAnotherSlot`, both seen to fail without the fix.
+**Test.** The orders with two recoveries in `AppLifeTest.soIsOneThatComesBackInAnotherSlot` and `soIsOneThatIsImportedAfterItsRowsWereLost`. [F260](F260-overlapped-backup-locks-living-apps-out.md) has since narrowed when the row is written.
 
 **Cost.** One row.

@@ -159,6 +159,11 @@ public record Binding(
         return new Write(key(slot), tag, Json.encode(this), OptionalLong.of(generation));
     }
 
+    /** Whether {@link #purged} may lack some of the slot's deletions, since it grew too long. */
+    public boolean mayHaveForgottenDeletions() {
+        return PurgeHistory.of(this).forgotten() > 0;
+    }
+
     /** The apps whose state the next claim would keep. */
     public Stream<String> appsKeepingState() {
         return states.keySet().stream()

@@ -15,6 +15,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.roster.RosterHead;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -60,9 +61,9 @@ class AppLifeTest {
                 "recover collect add",
                 "collect recover add",
                 "collect add recover",
-                "add lose recover add",
-                "add lose recover recover add",
-                "add lose recover add recover"
+                "collect add commit lose recover add",
+                "collect add commit lose recover recover add",
+                "collect add commit lose recover add recover"
             })
     void soIsOneThatComesBackInAnotherSlot(String steps) {
         TestCluster cluster = clusterWithShop(4);
@@ -73,6 +74,7 @@ class AppLifeTest {
             switch (step) {
                 case "collect" -> cluster.world.await(cluster.changes.collect(0, Progress.NONE));
                 case "add" -> cluster.add(SHOP, SHOP);
+                case "commit" -> cluster.commit(SHOP, "the successor's");
                 case "lose" -> cluster.world.keys("catalog/").forEach(cluster.world::erase);
                 default -> cluster.recover();
             }
@@ -81,6 +83,38 @@ class AppLifeTest {
 
         assertThat(shop(cluster).slot()).isNotEqualTo(first.slot());
         assertThat(shop(cluster).continues(first.mark())).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "300, 1", "300, 2"})
+    void soIsOneThatIsImportedAfterItsRowsWereLost(int laterDeletions, int recoveries) {
+        TestCluster cluster = clusterWithShop(1);
+        AppLife first = shop(cluster);
+        cluster.world.await(cluster.changes.deleteApp(SHOP));
+        deleteNeighbours(cluster, laterDeletions);
+        cluster.world.keys("catalog/").forEach(cluster.world::erase);
+        for (int i = 0; i < recoveries; i++) {
+            cluster.recover();
+            cluster.settle();
+        }
+
+        cluster.add(SHOP, SHOP);
+
+        assertThat(shop(cluster).continues(first.mark())).isFalse();
+    }
+
+    @Test
+    void lostRowsMakeNoLivingAppAnotherThoughSomeOtherAppWasOnceDeleted() {
+        TestCluster cluster = clusterWithShop(4);
+        AppLife before = shop(cluster);
+        deleteNeighbours(cluster, 1);
+        cluster.world.keys("catalog/").forEach(cluster.world::erase);
+        cluster.recover();
+
+        cluster.add(SHOP, SHOP);
+
+        assertThat(shop(cluster).slot()).isNotEqualTo(before.slot());
+        assertThat(shop(cluster).continues(before.mark())).isTrue();
     }
 
     @Test

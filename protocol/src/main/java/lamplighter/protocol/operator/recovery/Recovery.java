@@ -11,6 +11,7 @@ import lamplighter.protocol.bucket.Write;
 import lamplighter.protocol.calls.ConditionalWrite;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.RosterChoices;
@@ -92,7 +93,13 @@ public final class Recovery {
                 .thenCompose(_ -> fence.seal())
                 .thenCompose(_ -> session.refreshRoster())
                 .thenCompose(_ -> findChoices())
-                .thenCompose(_ -> new Salvage(session, progress, halt, losses, hasOldFormat)
+                .thenCompose(_ -> new Salvage(
+                                session,
+                                progress,
+                                halt,
+                                losses,
+                                hasOldFormat,
+                                new Timings(choices.settings(), fence.boxes()))
                         .repair(session.rosters().roster().slots(), highestInRoster()))
                 .thenCompose(this::restart);
     }

@@ -24,6 +24,8 @@ import lamplighter.protocol.catalog.Catalog;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
+import lamplighter.protocol.cluster.Deadlines;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
@@ -52,6 +54,7 @@ final class Salvage {
     private final Halt halt;
     private final LossReport losses;
     private final boolean hasOldFormat;
+    private final Timings timings;
 
     /** The slots that cannot be read or are left over, each with the tag of what is there instead. */
     private final SortedMap<Integer, Optional<ETag>> broken = new TreeMap<>();
@@ -69,8 +72,12 @@ final class Salvage {
      */
     record Repair(long floor, StoreTime now, int slots, long hostnames, long collected) {}
 
-    /** @param hasOldFormat whether releases that keep up no spare copies may have changed the catalog */
-    Salvage(Session session, Progress progress, Halt halt, LossReport losses, boolean hasOldFormat) {
+    /**
+     * @param hasOldFormat whether releases that keep up no spare copies may have changed the catalog
+     * @param timings of the fleet that the recovery will start
+     */
+    Salvage(Session session, Progress progress, Halt halt, LossReport losses, boolean hasOldFormat, Timings timings) {
+        this.timings = timings;
         this.session = session;
         this.context = session.context();
         this.progress = progress;
@@ -188,22 +195,38 @@ final class Salvage {
     }
 
     /**
-     * Losing a deleted app's rows lets its name change slots, as collecting them does. A row keeps the floor of the recovery
-     * that found such a loss, since the next one finds a catalog that is whole.
+     * Losing a deleted app's rows lets its name change slots, as collecting them does. Where they cannot be made again, a row
+     * keeps the floor of the recovery that found the loss, since the next one finds a catalog that is whole.
      */
-    private Stream<Row> notingLostDeletions(DamagedCatalog catalog, List<Row> rows) {
-        return catalog.isWhole() || !state.knowsOfDeletions()
+    private Stream<Row> notingLostDeletions(DamagedCatalog catalog, List<Row> rows, int slots) {
+        return catalog.isWhole()
                 ? rows.stream()
-                : Stream.concat(
-                        rows.stream().filter(row -> !row.app().equals(FORGOT)),
-                        Stream.of(new Row(FORGOT, FORGOT, 0, floor, Row.Status.REMOVED, floor)));
+                : state.lostDeletions(rows, slots)
+                        .map(tombstones -> Stream.concat(rows.stream(), tombstones.stream()))
+                        .orElseGet(() -> Stream.concat(
+                                rows.stream().filter(row -> !row.app().equals(FORGOT)),
+                                Stream.of(new Row(FORGOT, FORGOT, 0, floor, Row.Status.REMOVED, floor))));
+    }
+
+    /** The cap that {@code cluster set} put on the slots with a lower budget is in the catalog, which may be from before it. */
+    private Revision.Totals withinBudget(Revision.Totals totals, int slots, List<String> lost) {
+        int limit = totals.slotLimit();
+        if (timings.settings().budget() >= session.rosters().roster().settings().budget()) {
+            return totals;
+        }
+        int most = new Deadlines(timings, slots).mostSlots(limit);
+        if (most < limit) {
+            lost.add("slots was lowered from %d to %d, so that the budget of %d can rebind them in 60 s"
+                    .formatted(limit, most, timings.settings().budget()));
+        }
+        return new Revision.Totals(most, totals.apps(), totals.hostnames());
     }
 
     private CompletableFuture<Repair> rebuildCatalog(DamagedCatalog catalog, int slots, StoreTime now) {
         // A version is skipped, or an edge would take the new head for a rival successor of its own.
         stayAbove(catalog.version());
         SurvivingState.Matched matched = state.match(catalog.rows(state));
-        List<Row> rows = notingLostDeletions(catalog, catalog.withStrays(matched.rows(), state))
+        List<Row> rows = notingLostDeletions(catalog, catalog.withStrays(matched.rows(), state), slots)
                 .map(row -> row.with(row.status(), floor))
                 .toList();
         var lost = new ArrayList<>(catalog.losses());
@@ -212,7 +235,7 @@ final class Salvage {
             lost.add("the catalog came from its spare copy, which older releases do not keep up:"
                     + " repeat the latest changes to hostnames that were made with one");
         }
-        Revision.Totals totals = catalog.totals(rows, slots);
+        Revision.Totals totals = withinBudget(catalog.totals(rows, slots), slots, lost);
         var empty = new CatalogHead(
                 floor - 1,
                 List.of(context.uniqueId()),

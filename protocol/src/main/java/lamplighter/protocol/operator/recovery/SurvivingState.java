@@ -12,8 +12,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,6 +37,8 @@ final class SurvivingState {
     /** The catalog version of an app's last deletion that its slot remembers. */
     private final Map<Place, Long> deletions = new HashMap<>();
 
+    private boolean forgotDeletions;
+
     private record Place(String app, int slot) {}
 
     /** @param stranded by slot, the apps that have state there and do not get it */
@@ -46,6 +50,7 @@ final class SurvivingState {
         for (Map<String, Long> purges : List.of(binding.purged(), ordered)) {
             purges.forEach((app, version) -> deletions.merge(new Place(app, binding.slot()), version, Math::max));
         }
+        forgotDeletions |= binding.mayHaveForgottenDeletions();
         // An order's floor proves nothing: a command that ran through the restore may have left it.
         LongUnaryOperator reached = binding.generationReached();
         binding.appsKeepingState()
@@ -63,8 +68,31 @@ final class SurvivingState {
                         Comparator.comparingLong(slot -> deletions.getOrDefault(new Place(app, slot), -1L)));
     }
 
-    boolean knowsOfDeletions() {
-        return !deletions.isEmpty();
+    /**
+     * For a catalog that has lost rows: a tombstone for each deleted app that has none left. It brings the next app of that name
+     * to the slot that can tell the two apart. Empty if that is not enough, since a deletion is forgotten, or a name has left
+     * its slot by a collection that the rows do not show.
+     */
+    Optional<List<Row>> lostDeletions(List<Row> rows, int openSlots) {
+        var slotOfApp = new HashMap<String, Integer>();
+        rows.forEach(row -> slotOfApp.put(row.app(), row.slot()));
+        long collected = GenerationFloor.reachedAmong(rows).version();
+        var tombstones = new TreeMap<String, Row>();
+        boolean moved = false;
+        for (var deletion : deletions.entrySet()) {
+            Place place = deletion.getKey();
+            Integer slot = slotOfApp.get(place.app());
+            if (slot != null) {
+                moved |= deletion.getValue() > collected && !deletions.containsKey(new Place(place.app(), slot));
+            } else if (place.slot() < openSlots) {
+                tombstones.merge(
+                        place.app(),
+                        new Row(place.app(), place.app(), place.slot(), 0, Row.Status.DELETED, deletion.getValue()),
+                        BinaryOperator.maxBy(
+                                Comparator.comparingLong(Row::version).thenComparingInt(Row::slot)));
+            }
+        }
+        return forgotDeletions || moved ? Optional.empty() : Optional.of(List.copyOf(tombstones.values()));
     }
 
     /** A row for each slot in which an app has state. */

@@ -18,7 +18,10 @@ import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Cluster;
+import lamplighter.protocol.cluster.Deadlines;
 import lamplighter.protocol.cluster.Profile;
+import lamplighter.protocol.cluster.Settings;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.cluster.WitnessTerm;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Progress;
@@ -161,6 +164,27 @@ class RecoveryTest {
         cluster.recover();
 
         assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLowBudgetThatOutlivesItsCatalogCapsTheSlotsAgain(boolean emptied) {
+        world.await(cluster.changes.raiseSlotLimit(CatalogHead.DEFAULT_SLOTS));
+        Runnable restore = emptied ? () -> world.keys("").forEach(world::erase) : world.backUp();
+        Settings low = world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(100)));
+        world.runFor(Duration.ofSeconds(3));
+        restore.run();
+        world.runFor(Duration.ofSeconds(3));
+
+        Recovery.Result result = cluster.recover();
+
+        assertThat(result.losses()).anyMatch(loss -> loss.contains("slots was lowered from 8192"));
+        assertThat(result.boxesFenced()).isEqualTo(emptied ? 0 : 2);
+        assertThat(new Deadlines(
+                                new Timings(low, result.boxesFenced()),
+                                cluster.head().slotLimit())
+                        .objection())
+                .isEmpty();
     }
 
     @ParameterizedTest
