@@ -1,13 +1,16 @@
-# F235: `drain` waited for as long as the other boxes' probation
+# F235: `drain` waits for as long as the other boxes' probation, and did not say so
 
-**Found by** reading `Placement`, and shown in the simulator. It was not tried on real processes.
+**Found by** reading `Placement`, and shown in the simulator.
 
-**How it showed.** The only box that could take the slots had been sealed several times. `drain` timed out, and the drained box served on.
+**How it showed.** The only box that could take the slots had been sealed several times. `drain` timed out, and advised `evict`. The drained box served on.
 
-**Cause.** A drained box gave its slots only to a fit one. A probation once lasted four minutes at most, and can now last for 34 hours.
+**Cause.** A drained box gives its slots only to a fit one, and a probation can last for 34 hours.
 
-**Fix.** If no box is fit, a drained box's slots go to those on probation, as they would if it were stopped or evicted. Unwell boxes get none.
+**Tried, and undone.** Giving them to a box on probation if none is fit (5bf3cbde). An independent test then showed a crash-looping box taking every hostname each time that it rejoined, and darkening them for a lease.
+A box that is on probation because its claims hang got them too. That is worse than a drain that fails and harms nobody.
 
-**Test.** `ProbationTest.soDoesADrainedOneThoughNotToOneThatIsUnwell`.
+**Fix.** The drain still waits. When it times out it says that no other box is fit, and that a clean restart ends a probation.
 
-**Cost.** If that box fails again, the slots fail over, back to the drained box if there is no other.
+**Tests.** `FleetReportsTest.aDrainThatNoBoxIsFitForSaysSo`, and `ProbationTest.aDrainedOneDoesNot` for the fix that was undone.
+
+**Cost.** None.

@@ -1,16 +1,14 @@
 package lamplighter.protocol.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names heirs for the slots that need one: rendezvous hashing with bounded loads. Each slot goes to the box that it ranks
@@ -26,41 +24,25 @@ public final class Placement {
         Set<Integer> able = fitness.lastResort().stream().map(Member::number).collect(Collectors.toSet());
         IntStream.Builder promoted = IntStream.builder();
         IntStream.Builder unplaced = IntStream.builder();
-        IntStream.Builder drained = IntStream.builder();
         for (int slot = 0; slot < roster.slots(); slot++) {
-            Member heir = roster.heir(slot);
-            boolean vacant = heir == null || givesUpSlots(heir, fitness);
+            boolean vacant = roster.heir(slot) == null || givesUpSlots(roster.heir(slot), fitness);
             if (vacant && able.contains(roster.standbyNumber(slot))) {
                 promoted.add(slot).add(roster.standbyNumber(slot));
             } else if (vacant) {
                 unplaced.add(slot);
-            } else if (fitness.leaving().contains(requireNonNull(heir).number()) && isDrained(heir, roster)) {
-                drained.add(slot);
             }
         }
         int[] placed = place(roster, fitness.lastResort(), unplaced.build().toArray());
-        // A probation can last for many hours, and the operator waits for the drain.
-        List<Member> onProbation = fitness.lastResort().stream()
-                .filter(member -> member.state() == BoxState.PROBATION && !isDrained(member, roster))
-                .toList();
-        return Stream.of(
-                        promoted.build().toArray(),
-                        placed,
-                        place(roster, onProbation, drained.build().toArray()))
-                .flatMapToInt(IntStream::of)
-                .toArray();
-    }
-
-    private static boolean isDrained(Member member, Roster roster) {
-        return roster.drained().contains(member.box());
+        return IntStream.concat(promoted.build(), IntStream.of(placed)).toArray();
     }
 
     /**
      * A box that is shutting down releases its slots whether or not a fit one can take them, and an unreachable one to any
-     * that is reached. Others serve on, but for a drained one that a box on probation can relieve.
+     * that is reached. Others serve on.
      */
-    private static boolean givesUpSlots(Member heir, Fitness fitness) {
-        return fitness.leaving().contains(heir.number())
+    private static boolean givesUpSlots(@Nullable Member heir, Fitness fitness) {
+        return heir != null
+                && fitness.leaving().contains(heir.number())
                 && (heir.state() == BoxState.DRAINING
                         || !fitness.fit().isEmpty()
                         || (heir.state() == BoxState.UNREACHABLE

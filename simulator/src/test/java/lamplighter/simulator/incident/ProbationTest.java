@@ -3,7 +3,6 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.List;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.check.IncarnationHistory;
@@ -87,21 +86,22 @@ class ProbationTest extends Incident {
     }
 
     @Test
-    void soDoesADrainedOneThoughNotToOneThatIsUnwell() {
-        open(5, 1, 40, Settings.DEFAULT);
+    void aDrainedOneDoesNot() {
+        open(2, 1);
         BoxMachine drained = owner();
-        List<BoxMachine> others = allBut(drained);
-        others.get(0).setHealthy(false);
-        others.subList(2, 4).forEach(box -> complete(fleet.operator().drain(box.name())));
-        for (int crash = 0; crash < 5; crash++) {
-            starveUntilSealed(others.get(1));
+        BoxMachine other = allBut(drained).getFirst();
+        for (int crash = 0; crash < 3; crash++) {
+            starveUntilSealed(other);
+        }
+        long generation = shop().generation();
+
+        fleet.operator().drain(drained.name());
+        for (int crash = 0; crash < 3; crash++) {
+            starveUntilSealed(other);
         }
 
-        complete(fleet.operator().drain(drained.name()));
-
-        assertThat(lifeOf(others.get(1)).lastBeat().state()).isEqualTo(BoxState.PROBATION);
-        assertThat(owner()).isEqualTo(others.get(1));
-        everythingIsServed();
+        assertThat(shop().generation()).isEqualTo(generation);
+        assertThat(serves(drained)).isTrue();
     }
 
     private void starveUntilSealed(BoxMachine box) {

@@ -19,6 +19,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.status.OwnerSurvey;
+import lamplighter.protocol.placement.Fitness;
 import lamplighter.protocol.roster.Change;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Owner;
@@ -153,12 +154,20 @@ public final class Draining {
     private CompletableFuture<Integer> awaitEmpty(Duration limit) {
         return noteStrays()
                 .thenCompose(_ -> session.await(
-                        limit,
-                        () ->
-                                "%s is marked as drained, but its hostnames have not all moved after %s; see 'lamplighter status'. 'lamplighter evict %s' does not need its help"
-                                        .formatted(box, Spans.text(limit), box),
-                        () -> session.roster().thenCompose(this::isEmpty)))
+                        limit, () -> whyNotEmpty(limit), () -> session.roster().thenCompose(this::isEmpty)))
                 .thenApply(_ -> given.size());
+    }
+
+    private String whyNotEmpty(Duration limit) {
+        Roster roster = session.rosters().roster();
+        boolean noneFit = roster.named(box) != null
+                && !isUnconfirmed(roster)
+                && Fitness.of(roster, _ -> false).fit().isEmpty();
+        String remedy = noneFit
+                ? "no other box is fit to take them; see 'lamplighter boxes'. A clean restart ends a box's probation"
+                : "see 'lamplighter status'. 'lamplighter evict %s' does not need its help".formatted(box);
+        return "%s is marked as drained, but its hostnames have not all moved after %s; %s"
+                .formatted(box, Spans.text(limit), remedy);
     }
 
     private CompletableFuture<Boolean> isEmpty(Roster roster) {

@@ -105,6 +105,22 @@ class FleetReportsTest {
     }
 
     @Test
+    void aDrainThatNoBoxIsFitForSaysSo() {
+        cluster.add(TestCluster.numbered("a", 10));
+        cluster.startBoxes("a", "b");
+        for (int crash = 0; crash < 3; crash++) {
+            cluster.powerOff("b");
+            world.runFor(Duration.ofSeconds(15));
+            cluster.startBoxes("b");
+            world.runFor(Duration.ofSeconds(5));
+        }
+
+        assertThatThrownBy(
+                        () -> world.await(Draining.drain(cluster.context, "a", Duration.ofSeconds(10), Progress.NONE)))
+                .hasMessageContaining("no other box is fit");
+    }
+
+    @Test
     void aDarkHostnameIsExplainedAndSoIsItsMove() {
         cluster.add(TestCluster.numbered("a", 10));
         cluster.startBoxes("a");
