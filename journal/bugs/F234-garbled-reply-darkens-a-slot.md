@@ -1,6 +1,6 @@
 # F234: one garbled reply kept an orphan dark until `recover`
 
-**Found by** reading `SlotReads`, and shown in the simulator. It was not tried on real processes.
+**Found by** reading `SlotReads`, and shown in the simulator.
 
 **How it showed.** A box dies. The heir's first read of a binding has the right tag and a body that cannot be decoded. Every later read is sound, and the slot is never claimed.
 
@@ -8,9 +8,12 @@
 
 **Fix.** The heir remembers the tag of the reply that it could not decode. A sound binding under that same tag is the same version, so nothing was lost or put back, and it is judged like any other.
 
-**Weighed.** Believing a loss only at a second read would also cover a store that gives a 404 and leaves the key out of a listing, which breaks the promises' first assumption.
+**What that left.** An independent test garbled a standby's one read, on real processes. The owner came back and committed, so that tag was never seen again. A box now reads again at once after a body that it cannot decode (`Claim`).
+If a commit lands between the two reads, or both are garbled and a commit follows, it still takes `recover` once that owner has died.
+
+**Weighed.** A body that does not match its MD5 tag may also have rotted in the store, and been replaced by an old copy, so that is no proof. Believing a loss only at a second read would also cover a store that gives a 404 and leaves the key out of a listing, which breaks the promises' first assumption.
 But an old copy that came between the two reads would then be claimed, so that case still takes `recover`.
 
-**Tests.** `aVersionThatWasOnlyGarbledOnItsWayIsClaimed` in `LostBindingTest`. `anOldCopyThatIsPutInItsPlaceIsNotClaimed` now has a garbled case too.
+**Tests.** `aVersionThatWasOnlyGarbledOnItsWayIsClaimed` and `soIsALaterOneIfItWasAStandbyThatGotTheGarbledReply` in `LostBindingTest`. `anOldCopyThatIsPutInItsPlaceIsNotClaimed` now has a garbled case too.
 
-**Cost.** None. The slot is dark until the heir looks again, after 10 s.
+**Cost.** One more read of a binding that is truly corrupt, each time that its heir looks.

@@ -72,6 +72,7 @@ final class Claim {
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
     private Scheduler.Timer look = Scheduler.Timer.NONE;
     private boolean tried;
+    private boolean wasGarbled;
     private boolean queuedAsStandby;
     private boolean wantedMeanwhile;
     private boolean leftToFirstHeir;
@@ -201,6 +202,11 @@ final class Claim {
 
     private void judge(GetResult.@Nullable Found found, long epoch, Job job) {
         Binding binding = ownership.reads().check(slot, found);
+        wasGarbled = !wasGarbled && found != null && SlotReads.decode(slot, found) == null;
+        if (wasGarbled) {
+            read(job); // Only this same version can show that the reply was at fault, and a commit may soon replace it.
+            return;
+        }
         Owner owner = binding == null ? null : binding.owner();
         Member heir = ownership.roster().heir(slot);
         if (found != null && binding != null && isClaimed(binding)) {

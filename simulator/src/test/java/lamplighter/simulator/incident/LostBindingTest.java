@@ -118,6 +118,28 @@ class LostBindingTest extends Incident {
     }
 
     @Test
+    void soIsALaterOneIfItWasAStandbyThatGotTheGarbledReply() {
+        runFor(10);
+        BoxMachine owner = owner();
+        StoredObject sound = fleet.store().table().peek(Binding.key(slot));
+        allBut(owner).forEach(box -> box.uplink().delayRequests("get apps/", seconds(0.3), seconds(10)));
+        runUntilItHasBeaten(owner);
+        owner.uplink().cut(seconds(5.4));
+        garble();
+        runUntil(() -> count(Event.SLOT_DAMAGED) > 0);
+        fleet.store().table().putBack(Binding.key(slot), sound);
+        runFor(20);
+        assertThat(owner()).isEqualTo(owner);
+        post();
+
+        owner.powerOff();
+        runFor(40);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(shopsCount()).isGreaterThan(confirmed);
+    }
+
+    @Test
     void anOwnerThatHasBeenReplacedDoesNot() {
         BoxMachine first = owner();
         first.pause(seconds(30));
