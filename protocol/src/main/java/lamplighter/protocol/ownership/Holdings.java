@@ -297,15 +297,15 @@ public final class Holdings {
 
     private boolean isLeaving(Roster roster) {
         Member member = roster.member(self.number());
-        return member == null || member.state() != BoxState.SERVING || isBarred(roster);
+        return member == null
+                || member.state() != BoxState.SERVING
+                || roster.drained().contains(self.box());
     }
 
-    private boolean isBarred(Roster roster) {
+    /** One that is only drained serves a slot that no other box can. */
+    private boolean isEnding(Roster roster) {
         Member member = roster.member(self.number());
-        return member == null
-                || member.state() == BoxState.DRAINING
-                || member.state() == BoxState.EVICTED
-                || roster.drained().contains(self.box());
+        return member == null || member.state() == BoxState.DRAINING || member.state() == BoxState.EVICTED;
     }
 
     private Handover.Reason whyLeaving() {
@@ -421,7 +421,7 @@ public final class Holdings {
                     && (roster.heirNumber(slot) == self.number()
                             || roster.standbyNumber(slot) == self.number()
                             || (roster.isOpenToAll(slot) && !isLeaving(roster))
-                            || (openSlots.standsIn(slot, roster) && !isBarred(roster)));
+                            || (openSlots.standsIn(slot, roster) && !isEnding(roster)));
         }
 
         @Override

@@ -242,6 +242,25 @@ class UnwritableBindingsTest extends Incident {
         assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"put apps/", "get apps/"})
+    void aDrainedBoxServesWhileTheOnlyOtherCannotClaim(String lostCalls) {
+        open(2, 1);
+        BoxMachine drained = owner();
+        BoxMachine stuck = allBut(drained).getFirst();
+        stuck.uplink().delayRequests(lostCalls, FOR_GOOD, seconds(150));
+        fleet.operator().drain(drained.name());
+        runUntil(() -> owner() == null);
+
+        assertThat(runUntil(() -> serves(drained))).isLessThan(40);
+        long generation = shop().generation();
+        runFor(100);
+        assertThat(shop().generation()).isEqualTo(generation);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+
+        runUntil(() -> serves(stuck));
+    }
+
     private boolean everySlotHasAnOwnerOutside(List<BoxMachine> dead) {
         return IntStream.range(0, history.roster().slots())
                 .mapToObj(history::owner)
