@@ -30,14 +30,14 @@ caught it. Levelling does not count standbys' slots.
 
 With 100 deaths it takes 44 to 53 s. Without the first step, the other two missed in two draws of four. Polling for a release every 15 s did not help, and was not committed.
 
-**Bugs that these fixes caused.** An independent test on real processes found the first three, and the simulator at 3,000 boxes the last. Each of the three has a test in `UnwritableBindingsTest`.
+**Bugs that these fixes caused.** An independent test on real processes found the first three, and the simulator at 3,000 boxes the last. Those three have tests in `UnwritableBindingsTest`.
 
 | bug | fix |
 |---|---|
 | An unreachable owner whose release came late stood in for its own slots, and took them back from an unwell heir. | The heir's 5 s count from when a stand-in sees the slot unowned. An owner stands in only after its release. |
 | Two boxes with a failing health command barred their pool from standing by, so a dead box's slots piled on a small pool and bystanders were moved. | Only probation counts, only for the slots of heirs on probation, and only if the other pools have a third of the able boxes. |
 | A box that joined after a slot came to lack a standby never tried it. | It looks at all such slots when it joins. |
-| In [K20](K20-third-of-3000-boxes.md)'s case, 150 boxes whose retries waited for their turns went on probation, and the last orphan waited about 90 s. | Under a throttle, four copies of the write must have gone unanswered. No test holds this, since the run takes minutes. |
+| In [K20](K20-third-of-3000-boxes.md)'s case, 150 boxes whose retries waited for their turns went on probation, and the last orphan waited about 90 s. | Under a throttle, four copies of the write must have gone unanswered. `ProbationTest.aClaimThatOnlyWaitsForItsTurnUnderAThrottleEarnsNoProbation` has it at a tenth of the size: in six draws, 4 to 12 of 200 boxes went on probation without the fix, and at most one with it. |
 
 **Tests.** In `UnwritableBindingsTest`: `orphansAreReboundThoughASiteCannotWriteBindings`, `aSiteIsReplacedWhileAnotherCannotWriteBindings`, `theOneBoxThatCanWriteBindingsTakesTheOrphansThoughItIsUnwell` and
 `anOrphanIsTakenAgainWhenTheBoxThatStoodInDies`.

@@ -3,10 +3,15 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashSet;
+import lamplighter.protocol.Event;
+import lamplighter.protocol.bucket.BucketHealth.Access;
+import lamplighter.protocol.bucket.Failure;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Machine;
 import org.junit.jupiter.api.Test;
 
 /** A box that keeps being sealed is kept from slots, for as long as there is reason to expect it again. */
@@ -102,6 +107,28 @@ class ProbationTest extends Incident {
 
         assertThat(shop().generation()).isEqualTo(generation);
         assertThat(serves(drained)).isTrue();
+    }
+
+    /** A tenth of 3,000 boxes, of their slots, and of their budget. A box's turn to send comes once in many seconds. */
+    @Test
+    void aClaimThatOnlyWaitsForItsTurnUnderAThrottleEarnsNoProbation() {
+        settle(300, 0, 819, Settings.DEFAULT.withBudget(300));
+        worstBrownOut();
+        // The rule is for boxes that have met the throttle, so all do.
+        fleet.store().refuse(Access.READ, "get roster", Failure.Kind.THROTTLED, 0.3, FOR_GOOD);
+        runFor(32);
+        pool(1).forEach(Machine::powerOff);
+        var blamed = new HashSet<BoxMachine>();
+
+        for (int second = 0; second < 55; second++) {
+            runFor(1);
+            fleet.boxes().stream()
+                    .filter(box -> box.isPowered() && lifeOf(box).lastBeat().state() == BoxState.PROBATION)
+                    .forEach(blamed::add);
+        }
+
+        assertThat(count(Event.CLAIMED)).as("orphans were being claimed").isGreaterThan(819);
+        assertThat(blamed).as("only the odd box whose copies do all fail").hasSizeLessThan(3);
     }
 
     private void starveUntilSealed(BoxMachine box) {
