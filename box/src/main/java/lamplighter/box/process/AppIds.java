@@ -39,9 +39,10 @@ record AppIds(Path folder, int first, int count) {
 
     Id of(AppLife life) throws IOException {
         LastRun last = lastRun(linkInCluster(life), life.app());
-        // A cluster that was made anew knows nothing of the past, and its apps are mostly those that were imported.
         LastRun earlier = last != null ? last : lastRun(linkOfName(life), life.app());
-        boolean isSame = last != null ? life.continues(last.mark()) : !life.isSuccessor();
+        boolean isSame = last != null
+                ? life.continues(last.mark())
+                : earlier != null ? life.continuesFromEarlierCluster(earlier.mark()) : !life.isSuccessor();
         int id;
         if (isSame && earlier == null) {
             id = claim(life.app());

@@ -118,6 +118,27 @@ class AppIdsTest {
     }
 
     @Test
+    void soIsOneInANewClusterWhoseSlotHasForgottenDeletions() throws IOException {
+        var ids = new AppIds(records, 100, 1000);
+        int before = ids.of(life("shop")).value();
+
+        assertThat(ids.of(new AppLife("shop", "d", 7, 1, 400, 0, 20, false, 300, 0))
+                        .value())
+                .isNotEqualTo(before);
+    }
+
+    @Test
+    void aSuccessorKeepsItsIdInANewClusterIfItsSlotHasSurvived() throws IOException {
+        var ids = new AppIds(records, 100, 1000);
+        int before = ids.of(new AppLife("shop", "c", 0, 1, 9, 0, 0, true, 1005, Long.MAX_VALUE))
+                .value();
+
+        assertThat(ids.of(new AppLife("shop", "d", 20_000, 1, 9, 0, 0, true, 20_001, 1001))
+                        .value())
+                .isEqualTo(before);
+    }
+
+    @Test
     void aKnownAppStartsThoughItsRecordCannotBeRenewed() throws IOException {
         var ids = new AppIds(records, 100, 1000);
         int id = ids.of(life("shop")).value();

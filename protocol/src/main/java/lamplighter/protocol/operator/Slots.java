@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lamplighter.protocol.bucket.ETag;
@@ -34,26 +35,28 @@ public final class Slots {
     /**
      * Creates the objects of slots that the roster last read has not opened, and then opens them. In that order, an
      * open slot's object always exists, so a missing one is damage and is never quietly made again.
+     *
+     * @param afterCollection whether the catalog may have forgotten deleted apps, so that these slots have no elders
      */
-    public CompletableFuture<Void> open(int count) {
+    public CompletableFuture<Void> open(int count, boolean afterCollection) {
         List<Integer> unopened = IntStream.range(session.rosters().roster().slots(), count)
                 .boxed()
                 .toList();
         String write = session.context().uniqueId();
         StoreTime at = session.rosters().storeNow();
         long floor = session.rosters().roster().floor();
-        boolean[] foreseeable = {true};
-        return session.each(
-                        unopened,
-                        "Creating slots",
-                        progress,
-                        slot -> create(Binding.blank(slot, write, at)).thenAccept(usual -> foreseeable[0] &= usual))
+        boolean[] foreseeable = {!afterCollection};
+        return session.each(unopened, "Creating slots", progress, slot -> {
+                    Binding blank = Binding.blank(slot, write, at);
+                    return create(afterCollection ? blank.withElders(new TreeSet<>(), write) : blank)
+                            .thenAccept(usual -> foreseeable[0] &= usual);
+                })
                 .thenCompose(_ -> session.amendRoster(roster -> roster.slots() < count && roster.floor() == floor
                         ? Optional.of(Change.opening(
                                 count, foreseeable[0] ? new InitialBindings(roster.slots(), write, at) : null))
                         : Optional.empty()))
                 // The restore before a recovery may have taken the objects away, or put others in their place.
-                .thenCompose(_ -> session.rosters().roster().floor() == floor ? Futures.done() : open(count));
+                .thenCompose(_ -> session.rosters().roster().floor() == floor ? Futures.done() : open(count, afterCollection));
     }
 
     /** Empty if the object is missing or corrupt. */

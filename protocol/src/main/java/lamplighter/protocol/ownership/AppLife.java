@@ -14,7 +14,8 @@ import lamplighter.protocol.roster.RosterHead;
  * @param catalog as in {@link Binding}
  * @param deleted the version of the name's last deletion in this slot, or 0 if the slot remembers none
  * @param forgotten no deletion that the slot has forgotten had a higher version
- * @param isSuccessor whether that deletion was carried out by a release that tells the two apps apart
+ * @param isSuccessor whether that deletion was carried out by a release that tells the two apps apart, or else the app
+ *     came after a collection had forgotten deleted ones, and may bear one's name
  * @param generation the slot's
  * @param collected no collection that the bucket remembers had a higher generation
  */
@@ -57,7 +58,7 @@ public record AppLife(
                 binding.catalog(),
                 deleted,
                 history.forgotten(),
-                deleted > 0 && !history.older().contains(app),
+                (deleted > 0 && !history.older().contains(app)) || history.cameAfterElders(app),
                 binding.generation(),
                 collected != null && binding.generation() <= head.floor() + COLLECTION_STEP
                         ? collected
@@ -66,6 +67,12 @@ public record AppLife(
 
     public Mark mark() {
         return new Mark(slot, catalog, deleted, generation);
+    }
+
+    /** As {@link #continues}, for a mark from before the cluster was made anew. Most of its apps were then imported. */
+    public boolean continuesFromEarlierCluster(Mark earlier) {
+        boolean slotSurvived = earlier.slot() == slot && collected < earlier.generation() && continues(earlier);
+        return slotSurvived || (!isSuccessor && forgotten == 0);
     }
 
     /** Whether this is the app that left that mark. If the slot may have forgotten a deletion since, it is not. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
@@ -218,6 +219,31 @@ public record Binding(
                 failedOn,
                 awaits,
                 purgeHistory,
+                claim);
+    }
+
+    public boolean hasElders() {
+        return purgeHistory != null && purgeHistory.elders() != null;
+    }
+
+    /** See {@link PurgeHistory#elders}. */
+    public Binding withElders(SortedSet<String> apps, String newWrite) {
+        return new Binding(
+                slot,
+                generation,
+                sequence + 1,
+                newWrite,
+                owner,
+                catalog,
+                order,
+                cause,
+                since,
+                states,
+                purged,
+                restarts,
+                failedOn,
+                awaits,
+                PurgeHistory.of(this).withElders(apps),
                 claim);
     }
 

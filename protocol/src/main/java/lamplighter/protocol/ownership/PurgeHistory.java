@@ -20,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param older the names that were on the list before this was. Their next apps may already have the same user.
  * @param recoveries by the floor of each recovery, the generation that it found. A restore may have taken any deletion
  *     after that one from the list.
+ * @param elders the apps that were here before a collection first forgot a deleted one, or null if none has. Only these can
+ *     have run under 0.4.0, or in an earlier cluster.
  */
 public record PurgeHistory(
         long forgotten,
         SortedSet<String> older,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        SortedMap<Long, Long> recoveries) {
+        SortedMap<Long, Long> recoveries,
+
+        @Nullable SortedSet<String> elders) {
     private static final int RECOVERIES_KEPT = 4;
     private static final int KEPT = 256;
     private static final int KEPT_BY_OLDER_RELEASES = 32;
@@ -46,7 +50,8 @@ public record PurgeHistory(
                                 .findFirst()
                                 .orElse(0L),
                         new TreeSet<>(binding.purged().keySet()),
-                        new TreeMap<>());
+                        new TreeMap<>(),
+                        null);
     }
 
     /** Beyond a few, the oldest two become one with the lower generation, which vouches for less. */
@@ -57,7 +62,15 @@ public record PurgeHistory(
             long oldest = more.pollFirstEntry().getValue();
             more.put(more.firstKey(), oldest);
         }
-        return new PurgeHistory(forgotten, older, more);
+        return new PurgeHistory(forgotten, older, more, elders);
+    }
+
+    PurgeHistory withElders(SortedSet<String> apps) {
+        return new PurgeHistory(forgotten, older, recoveries, apps);
+    }
+
+    boolean cameAfterElders(String app) {
+        return elders != null && !elders.contains(app);
     }
 
     /** Drops the lowest versions from a list that is too long, and adds the due ones. Null while there is nothing to say. */
@@ -75,6 +88,12 @@ public record PurgeHistory(
         list.putAll(due);
         var stillOlder = new TreeSet<>(older);
         stillOlder.removeIf(app -> due.containsKey(app) || !list.containsKey(app));
-        return list.isEmpty() && recoveries.isEmpty() ? null : new PurgeHistory(highest, stillOlder, recoveries);
+        var next = new PurgeHistory(highest, stillOlder, recoveries, null);
+        if (elders == null) {
+            return list.isEmpty() && recoveries.isEmpty() ? null : next;
+        }
+        var living = new TreeSet<>(elders);
+        living.removeAll(due.keySet());
+        return next.withElders(living);
     }
 }

@@ -188,6 +188,10 @@ final class CatalogDraft {
         return version - 1;
     }
 
+    boolean hasBeenCollected() {
+        return !rowsOf(GenerationFloor.REACHED).isEmpty();
+    }
+
     /** Whether a collection has dropped rows since that version, or a recovery has written them all anew. */
     boolean forgotSince(long earlier) {
         GenerationFloor reached = GenerationFloor.in(rowsOf(GenerationFloor.REACHED));

@@ -319,7 +319,7 @@ final class CatalogWriter {
                     return reserves
                             ? reserve(timeFor(revision, changed.size(), losses))
                                     .thenCompose(write -> attempt(batch, losses, write, loaded))
-                            : commit(batch, losses, loaded, revision, prepareSlots(changed, batch.progress()));
+                            : commit(batch, losses, loaded, revision, prepareSlots(changed, draft, batch.progress()));
                 });
     }
 
@@ -382,7 +382,7 @@ final class CatalogWriter {
         return Spans.min(once.multipliedBy(1L + losses), LONGEST_RESERVATION);
     }
 
-    private CompletableFuture<Void> prepareSlots(List<Row> changed, Progress progress) {
+    private CompletableFuture<Void> prepareSlots(List<Row> changed, CatalogDraft draft, Progress progress) {
         int count = 0;
         var floors = new TreeMap<Integer, Long>();
         for (Row row : changed) {
@@ -391,7 +391,9 @@ final class CatalogWriter {
                 floors.merge(row.slot(), row.floor(), Math::max);
             }
         }
-        return new Slots(session, progress).open(count).thenCompose(_ -> new Orders(session, progress).raise(floors));
+        return new Slots(session, progress)
+                .open(count, draft.hasBeenCollected())
+                .thenCompose(_ -> new Orders(session, progress).raise(floors));
     }
 
     /** Waits while another writer's reservation stands. One that outlives its time was left by a writer that died. */

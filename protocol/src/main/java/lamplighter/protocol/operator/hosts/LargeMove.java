@@ -88,7 +88,8 @@ record LargeMove(int hostnames, SortedSet<Integer> from, Set<Integer> fenced, So
         long[] floor = {0};
         return check(session)
                 .thenCompose(_ -> fences.fence(fences.lacking(past)))
-                .thenCompose(_ -> slots.open(to.getLast() + 1))
+                .thenCompose(_ -> writer.edit(List.of(), Progress.NONE, CatalogDraft::hasBeenCollected))
+                .thenCompose(collected -> slots.open(to.getLast() + 1, collected))
                 .thenCompose(_ -> session.each(
                         from,
                         "",

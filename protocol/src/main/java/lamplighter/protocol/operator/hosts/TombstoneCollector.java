@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Plan a {@link GenerationFloor} above every slot's generation, and commit it.
+ *   <li>Have the slots list their {@link Elders}.
  *   <li>Order every slot past it, a few at a time, since each is a handover. No stale edge reaches a removed hostname's
  *       app after that, and wherever the hostname is added again, it starts higher than it has been.
  *   <li>Drop the tombstones that are older than the plan, but for those of an app that has no hostname and was not
@@ -139,12 +140,13 @@ final class TombstoneCollector {
     }
 
     private CompletableFuture<Collected> reach(GenerationFloor plan) {
-        return session.roster()
-                .thenCompose(roster -> {
-                    covered =
-                            Math.min(roster.slots(), plan.slots()); // A plan of format 1 may name slots that are shut.
-                    return handOverFrom(0, covered, plan);
+        return session.catalog(PageRef.namePages())
+                .thenCompose(catalog -> {
+                    // A plan of format 1 may name slots that are shut.
+                    covered = Math.min(session.rosters().roster().slots(), plan.slots());
+                    return Elders.list(session, catalog, range(0, covered), progress);
                 })
+                .thenCompose(_ -> handOverFrom(0, covered, plan))
                 .thenCompose(_ -> drop(plan, 0))
                 .thenApply(collected -> {
                     String sum = "forgot %d removed hostnames, and kept %d"
@@ -203,7 +205,10 @@ final class TombstoneCollector {
             long all = tombstones(catalog);
             Set<String> names = rows.stream().map(Row::hostname).collect(toCollection(HashSet::new));
             names.add(GenerationFloor.PLANNED);
-            return writer.edit(names, progress, draft -> drop(draft, plan, rows, last))
+            List<Integer> opened = range(covered, session.rosters().roster().slots());
+            return Elders.list(session, catalog, opened, Progress.NONE)
+                    .thenCompose(_ -> orders.touch(opened))
+                    .thenCompose(_ -> writer.edit(names, progress, draft -> drop(draft, plan, rows, last)))
                     .thenCompose(dropped -> last || dropped == 0
                             ? completedFuture(new Collected(before + dropped, all - dropped))
                             : drop(plan, before + dropped));
