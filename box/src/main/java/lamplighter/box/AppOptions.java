@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -166,7 +165,7 @@ final class AppOptions {
             }
             cgroup = DelegatedCgroup.claim().map(Path::toString).orElse(null);
         } else {
-            program = program("--app-driver", Objects.requireNonNull(driver));
+            program = driverProgram().orElseThrow();
         }
         return Optional.of(new RunnerSettings(
                 command != null ? RunnerSettings.Kind.COMMAND : RunnerSettings.Kind.DRIVER,
@@ -179,6 +178,10 @@ final class AppOptions {
                 environment(box, appUser == null || appUser.isRoot()),
                 startTimeout.toMillis(),
                 stopTimeout.toMillis()));
+    }
+
+    Optional<String> driverProgram() {
+        return Optional.ofNullable(driver).map(name -> program("--app-driver", name));
     }
 
     private @Nullable AppUser appUser(String program, boolean mayUseView) throws IOException {

@@ -212,6 +212,10 @@ final class BoxOptions {
             throw new ParameterException(command.commandLine(), "Start a box through bin/lamplighter");
         }
         var line = new ArrayList<>(List.of(launcher, "guard", "--name=" + name, "--identity=" + identity()));
+        // A driver lists apps by the box's name, whatever its bucket is or however the endpoint is spelled.
+        apps.driverProgram()
+                .ifPresent(driver -> line.add(
+                        "--identity=" + digest(name + "\n" + Path.of(driver).normalize())));
         line.addAll(bucket.arguments());
         line.addAll(skew.arguments());
         line.addAll(log.arguments());
@@ -220,7 +224,10 @@ final class BoxOptions {
 
     /** The same after a restart, a reboot or a wiped disk; different for another box, or for another cluster. */
     private String identity() {
-        String text = name + "\n" + bucket.location() + "\n" + bucket.config().endpoint();
+        return digest(name + "\n" + bucket.location() + "\n" + bucket.config().endpoint());
+    }
+
+    private static String digest(String text) {
         return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
     }
 }

@@ -23,8 +23,11 @@ public final class GuardCommand implements Callable<Integer> {
     @Option(names = "--name", required = true, description = "The box's name.")
     private String name;
 
-    @Option(names = "--identity", required = true, description = "Tells the box from others on this machine.")
-    private String identity;
+    @Option(
+            names = "--identity",
+            required = true,
+            description = "Guards that share one may see the same apps. Repeatable.")
+    private List<String> identities;
 
     @Mixin
     private BucketOptions bucket;
@@ -49,10 +52,10 @@ public final class GuardCommand implements Callable<Integer> {
     }
 
     private boolean isOnlyGuard() {
-        String argument = "\0--identity=" + identity + "\0";
         return ProcessHandle.allProcesses()
                 .filter(process -> !process.equals(ProcessHandle.current()))
-                .noneMatch(process -> commandLine(process).contains(argument));
+                .map(GuardCommand::commandLine)
+                .noneMatch(line -> identities.stream().anyMatch(one -> line.contains("\0--identity=" + one + "\0")));
     }
 
     private static String commandLine(ProcessHandle process) {

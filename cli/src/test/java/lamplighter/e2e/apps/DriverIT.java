@@ -119,6 +119,28 @@ class DriverIT {
     }
 
     @Test
+    void aTwinThatWaitsCallsNoDriverThoughItSpellsTheEndpointOtherwise() throws Exception {
+        startBox("[ -n \"$TWIN\" ] && touch twin-called");
+        edge.served("shop.test");
+        String asTwin = """
+                for word; do shift; [ "$word" = twin ] && word=a; set -- "$@" "$word"; done
+                LAMPLIGHTER_ENDPOINT=$LAMPLIGHTER_ENDPOINT/ exec "$@"
+                """;
+
+        Daemon twin = cluster.boxUnder(
+                List.of("/bin/sh", "-c", asTwin, "sh"),
+                "twin",
+                "--app-driver=" + dir.resolve("driver"),
+                "--app-env=TWIN=yes",
+                "--app-env=DRIVER_DIR=" + dir.resolve("records"),
+                Probe.PATH);
+
+        await().atMost(PATIENCE).until(() -> twin.log().contains("name_taken"));
+        Thread.sleep(3000);
+        assertThat(dir.resolve("twin-called")).doesNotExist();
+    }
+
+    @Test
     void theAgentMakesNoCallWhileTheSwitchIsFreezing() throws Exception {
         Daemon box = startBox("""
                 if [ -e slow ] && [ $1 = freeze ]; then
