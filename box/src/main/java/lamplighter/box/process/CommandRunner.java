@@ -29,7 +29,7 @@ final class CommandRunner implements Runner {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(4);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
 
-    /** A process that is still there so long after its main thread began to exit lives on in other threads. */
+    /** A process that is still there so long after its threads were seen to exit lives on in one that was missed. */
     private static final Duration EXIT_TIME = Duration.ofSeconds(2);
 
     private static final Duration PATROL_GAP = Duration.ofSeconds(10);
@@ -228,9 +228,7 @@ final class CommandRunner implements Runner {
             }
         };
         boolean firstProcessLives = runsByFirstProcess.entrySet().stream()
-                .filter(first -> first.getValue() == run)
-                .flatMap(first -> ProcessStat.of(first.getKey()).stream())
-                .anyMatch(stat -> !stat.exiting());
+                .anyMatch(first -> first.getValue() == run && ProcessStat.livesOn(first.getKey()));
         if (firstProcessLives) {
             unlessKilled.run();
         } else {

@@ -21,7 +21,7 @@ import lamplighter.node.BootClock;
  * What {@code /proc/PID/stat} says of a process.
  *
  * @param startTicks when it was forked, in clock ticks since the boot
- * @param exiting whether its main thread has begun to exit, which it does before the process's sockets close
+ * @param exiting whether its main thread has begun to exit
  */
 record ProcessStat(int pid, String name, int parent, long startTicks, boolean exiting) {
     private static final int PF_EXITING = 4;
@@ -48,6 +48,19 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
                 Integer.parseInt(fields[1]),
                 Long.parseLong(fields[19]),
                 (Long.parseLong(fields[6]) & PF_EXITING) != 0));
+    }
+
+    /** Whether any of its threads has not begun to exit. All have before its death closes its sockets. */
+    static boolean livesOn(int pid) {
+        return isWorking(pid) || threads(pid).anyMatch(thread -> isWorking(Integer.parseInt(thread.getName())));
+    }
+
+    private static boolean isWorking(int thread) {
+        return of(thread).filter(stat -> !stat.exiting()).isPresent();
+    }
+
+    private static Stream<File> threads(long pid) {
+        return Stream.of(Objects.requireNonNullElse(new File("/proc/" + pid + "/task").listFiles(), new File[0]));
     }
 
     /** As {@link #startTicks}. Linux shows a hundred a second. */
@@ -97,8 +110,7 @@ record ProcessStat(int pid, String name, int parent, long startTicks, boolean ex
         if (!Files.exists(Path.of("/proc/thread-self/children"))) {
             return process.descendants().toList();
         }
-        File[] threads = new File("/proc/" + process.pid() + "/task").listFiles();
-        return Stream.of(Objects.requireNonNullElse(threads, new File[0]))
+        return threads(process.pid())
                 .flatMap(thread -> children(thread.toPath()).stream())
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
                 .flatMap(child -> Stream.concat(Stream.of(child), descendants(child).stream()))
