@@ -16,6 +16,7 @@ import lamplighter.box.apps.Ports;
 import lamplighter.box.process.AppUser;
 import lamplighter.box.process.DelegatedCgroup;
 import lamplighter.box.process.Priority;
+import lamplighter.box.process.Program;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.Durations;
 import lamplighter.node.HostPort;
@@ -233,15 +234,9 @@ final class AppOptions {
         return before == null ? System.getenv(name) : before.isEmpty() ? null : before;
     }
 
-    /** Finds a program as a shell would, so that a mistake shows at start-up and not at the first wake. */
+    /** Finds a program now, so that a mistake shows at start-up and not at the first wake. */
     static String program(String flag, String name) {
-        Stream<Path> candidates = name.contains("/")
-                ? Stream.of(Path.of(name))
-                : Stream.of(System.getenv().getOrDefault("PATH", "").split(":")).map(folder -> Path.of(folder, name));
-        return candidates
-                .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
-                .findFirst()
-                .map(file -> file.toAbsolutePath().toString())
+        return Program.find(name)
                 .orElseThrow(() -> new IllegalArgumentException(flag + ": '" + name + "' is not an executable file"
                         + (name.contains(" ") ? "; it is run without a shell, so put arguments in a script" : "")));
     }

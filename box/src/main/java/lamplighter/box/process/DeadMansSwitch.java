@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -100,12 +99,12 @@ final class DeadMansSwitch {
      * have appeared.
      */
     private static final String KILL_LISTED = """
-            driver=$3 guard=$4 at_once=$5 freezing=$6 late_start=$7 in_charge=$8
+            driver=$3 guard=$4 at_once=$5 freezing=$6 late_start=$7 in_charge=$8 timeout=$9 sleep=${10}
             set -f
             each() {
               calls=0
               for app in $apps; do
-                LAMPLIGHTER_APP=$app timeout -s KILL "$2" "$driver" "$1" &
+                LAMPLIGHTER_APP=$app "$timeout" -s KILL "$2" "$driver" "$1" &
                 [ $(((calls += 1) % $3)) = 0 ] && wait
               done
               wait
@@ -135,16 +134,16 @@ final class DeadMansSwitch {
             printf sh >/proc/self/comm
             apps=$starts
             while [ -n "$apps" ] && [ "$now" -le "$appeared" ]; do
-              sleep 0.1
+              "$sleep" 0.1
               read_clock
               each freeze 2 "$at_once"
             done
             empty=0 passes=0
             while [ $empty -lt 4 ] && [ $((passes += 1)) -le 120 ]; do
-              apps=$(timeout -s KILL 10 "$driver" list) && [ -z "$apps" ] && empty=$((empty + 1)) || empty=0
+              apps=$("$timeout" -s KILL 10 "$driver" list) && [ -z "$apps" ] && empty=$((empty + 1)) || empty=0
               each freeze 2 "$at_once"
               each kill 10 64
-              sleep 1
+              "$sleep" 1
             done
             """;
 
@@ -196,15 +195,17 @@ final class DeadMansSwitch {
                 Integer.toString(FreezeTiming.ROUND),
                 FREEZING,
                 Long.toString(DriverRun.LATE_START.toMillis()),
-                IN_CHARGE);
-        Map<String, String> environment = lastResort.command.environment();
-        String ownPath = environment.get("PATH");
-        environment.putAll(settings.environment());
-        if (ownPath != null) {
-            environment.merge("PATH", ownPath, (drivers, own) -> drivers + ":" + own);
-        }
+                IN_CHARGE,
+                tool("timeout"),
+                tool("sleep"));
+        lastResort.command.environment().putAll(settings.environment());
         lastResort.writer.prestartCoreThread(); // There may be no room for it later.
         return lastResort;
+    }
+
+    /** The shell has the apps' {@code PATH}, which must not choose what runs as the guard's user. */
+    private static String tool(String name) {
+        return Program.find(name).orElse(name);
     }
 
     void arm(Scheduler scheduler) throws IOException {

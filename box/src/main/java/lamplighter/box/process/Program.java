@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.protocol.time.Scheduler;
 
 /** Runs one of the operator's short-lived programs, such as a driver or a health check, within a time limit. */
@@ -25,6 +28,17 @@ public final class Program {
      */
     public static Redirect log() {
         return LOG;
+    }
+
+    /** Its absolute path, as a shell would find it with this process's {@code PATH}. */
+    public static Optional<String> find(String name) {
+        Stream<Path> candidates = name.contains("/")
+                ? Stream.of(Path.of(name))
+                : Stream.of(System.getenv().getOrDefault("PATH", "").split(":")).map(folder -> Path.of(folder, name));
+        return candidates
+                .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
+                .findFirst()
+                .map(file -> file.toAbsolutePath().toString());
     }
 
     private static Redirect openLog() {

@@ -65,6 +65,24 @@ class DriverIT {
     }
 
     @Test
+    void theAppsPathChoosesNoToolOfTheSwitchs() throws IOException {
+        Path tools = Files.createDirectory(dir.resolve("tools"));
+        for (String name : List.of("timeout", "sleep")) {
+            Path tool = Files.writeString(
+                    tools.resolve(name), "#!/bin/sh\ntouch '" + dir + "/chosen'\nexec /bin/" + name + " \"$@\"\n");
+            Files.setPosixFilePermissions(tool, PosixFilePermissions.fromString("rwx------"));
+        }
+        Daemon box = startBox(List.of(), "", "--app-env=PATH=" + tools + ":/usr/bin:/bin");
+        edge.served("shop.test");
+        List<Long> appAndSwitch = List.of(pidOf("shop.test"), switchOf(box));
+
+        killAgentAndGuard(box);
+
+        Probe.awaitGone(appAndSwitch);
+        assertThat(dir.resolve("chosen")).doesNotExist();
+    }
+
+    @Test
     void theSwitchFreezesFirstWhatTheGuardWouldHaveReachedLast() throws IOException {
         List<String> names =
                 IntStream.range(0, 9).mapToObj(n -> "app" + n + ".test").toList(); // One more than a round.
@@ -593,8 +611,12 @@ class DriverIT {
         return startBox(List.of(), preamble);
     }
 
-    /** The preamble is run in the test's folder before each call of the example driver. */
     private Daemon startBox(List<String> wrapper, String preamble) throws IOException {
+        return startBox(wrapper, preamble, Probe.PATH);
+    }
+
+    /** The preamble is run in the test's folder before each call of the example driver. */
+    private Daemon startBox(List<String> wrapper, String preamble, String pathFlag) throws IOException {
         Path driver = Files.writeString(
                 dir.resolve("driver"),
                 "#!/bin/sh\ncd '" + dir + "'\n" + preamble + "\nexec '" + Probe.EXAMPLE + "/driver.py' \"$1\"\n");
@@ -607,7 +629,7 @@ class DriverIT {
                 "--app-driver=" + driver,
                 "--app-env=DRIVER_PROGRAM=" + app,
                 "--app-env=DRIVER_DIR=" + dir.resolve("records"),
-                Probe.PATH);
+                pathFlag);
     }
 
     static void killAgentAndGuard(Daemon box) {
