@@ -1,6 +1,8 @@
-// An app has run on a machine that keeps no record of it, as under 0.4.0. Another machine carries out its deletion, the catalog is collected, and the name is added again.
-// Right: on the first machine the new app has another user. CONTROL=1: no collection.
+// An app runs on one machine. Another carries out its deletion, and the name is added again. Then the bucket is emptied, and an export is imported.
+// Right: on the first machine the new app has another user. CONTROL=1: the bucket is not emptied.
+const fs = require("node:fs");
 const { CONTROL, must, reproduce, sharedFolder, sites } = require("./lib/apps-helper.cjs");
+const { run, wipe } = require("./lib/recovery-helper.cjs");
 
 reproduce(async (fleet) => {
   if (process.getuid() !== 0) throw new Error("set-up failed: this needs root");
@@ -25,11 +27,16 @@ reproduce(async (fleet) => {
     await must("the app answers", 120, async () => (reply = await edge.get(host)).ok);
     return reply.text;
   };
-  const first = await onMachine("box-1", "none-kept", user);
+  const first = await onMachine("box-1", "users-1", user);
   await onMachine("box-2", "users-2", async () => {
     await fleet.order("apps", "delete", host);
-    if (!CONTROL) await fleet.order("hosts", "collect");
     await fleet.order("hosts", "add", host);
+    if (CONTROL) return;
+    fs.writeFileSync(`${fleet.dir}/export.csv`, (await run(fleet, ["hosts", "export"], { quiet: true })).out);
+    await wipe(fleet);
+    await fleet.order("recover", "--none-cut-off");
+    await fleet.order("hosts", "import", `${fleet.dir}/export.csv`);
+    await user();
   });
   const next = await onMachine("box-1", "users-1", user);
   return {

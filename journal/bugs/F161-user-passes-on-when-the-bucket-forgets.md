@@ -12,27 +12,20 @@ An independent reading also found that a full disk would keep a known app from w
 
 **Partly fixed.** All five scripts pass. They use one machine.
 
-**What is open.** Only the machine that carries out a deletion records it. Another that once ran the app, and has not run its successor, gives both one user if the bucket has lost the deletion, or if it has no record and the name is in another slot.
+**What is open.** Only the machine that carries out a deletion records it. Another that once ran the app, and has not run its successor, gives both one user if the bucket has lost the deletion. It also did if it had no record and the name was in another slot, which is now fixed.
 
 *The bucket has lost the deletion: no fix exists.* Take a machine that ran the app and was then off, and two histories. In one the app lives on. In the other it is deleted, and a new customer gets its name. The bucket is
 emptied, or goes back to before the app was made, and the same line of an export is imported. Bucket, command and machine are then the same in both, yet one history needs the old user and the other a new one. A number for
 each life in the rows is lost with them. Only the export could carry it, and `hosts add --app` and existing exports have none. Living apps are by far the more usual, and locking them out was F214.
 A new customer cannot come to such a name unasked, since [no default app is given out](F168-lost-bucket-forgets-app-names.md) until the operator has cleared what former ones left.
 
-*The machine has no record, and a collection has run: one attempt failed.* Commit c0e545e kept one row of each deleted app, so that its successor came to the slot that knows of the deletion. The script passed.
+*The machine has no record, and a collection has run: fixed at the second attempt.* Commit c0e545e kept one row of each deleted app, so that its successor came to the slot that knows of the deletion. The script passed.
 But each name that was ever used then stays for good, and deleting short-lived apps is the manual's only way to keep the catalog small. It was removed.
 
-Weighed, and not built: a list in each binding of the apps that 0.4.0 may have run, empty for a new slot and set by each collection. Only those would get the id of their name. It would lock out every app that is imported
-from a fleet of 0.4.0 into a new bucket, and adds the list to every commit of an upgraded slot.
+The second lists the living instead of the dead: see [F255](F255-user-passes-on-after-an-emptied-bucket.md), which also says what it leaves open. It had been weighed before, with a list that is empty for every new slot.
+That would have locked out each app that is imported into a new bucket. Now no slot has a list until the first collection.
 
-Two more were weighed by reading, and not built:
-
-| option | why not |
-|---|---|
-| When in doubt, a new user: on any machine with no record, once a collection has run | Every app that has slept since the upgrade is in that doubt, on every machine. One `hosts collect` would lock them all out of their files, and 0.4.0's SQLite example keeps a private folder under the app's bare name. Files of the old user prove nothing, since a living app has them too. |
-| Keep a deleted app's row only if 0.4.0 may have run it | That is bounded, but no row says so. A tombstone has the deletion's version, and an app's lowest floor rises when its hostname is replaced, and at each `recover`. It needs a new stored fact that 0.4.0 nodes keep. |
-
-`open-bugs/F161-machine-misses-a-forgotten-deletion.cjs` shows this second case, and is expected to fail.
+`open-bugs/F161-machine-misses-a-forgotten-deletion.cjs` shows the first case, and is expected to fail.
 
 **Tests.** `AppUsersIT.soItDoesAfterACollectionOnAMachineThatHasNoRecordOfTheFirst`, and in `AppIdsTest` `aMachineThatSawADeletionRemembersItWhateverTheBucketForgets`, `anAppInAnotherSlotIsAnotherAfterARecoveryToo` and `eachAppOfANameHasItsOwnIdAndKeepsIt`.
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lamplighter.protocol.bucket.ETag;
@@ -48,7 +47,7 @@ public final class Slots {
         boolean[] foreseeable = {!afterCollection};
         return session.each(unopened, "Creating slots", progress, slot -> {
                     Binding blank = Binding.blank(slot, write, at);
-                    return create(afterCollection ? blank.withElders(new TreeSet<>(), write) : blank)
+                    return create(afterCollection ? blank.withNoElders() : blank)
                             .thenAccept(usual -> foreseeable[0] &= usual);
                 })
                 .thenCompose(_ -> session.amendRoster(roster -> roster.slots() < count && roster.floor() == floor

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import lamplighter.protocol.Json;
@@ -228,10 +229,19 @@ public record Binding(
 
     /** See {@link PurgeHistory#elders}. */
     public Binding withElders(SortedSet<String> apps, String newWrite) {
+        return withElders(apps, sequence + 1, newWrite);
+    }
+
+    /** For a {@link #blank} that is made after a collection. */
+    public Binding withNoElders() {
+        return withElders(new TreeSet<>(), sequence, write);
+    }
+
+    private Binding withElders(SortedSet<String> apps, long newSequence, String newWrite) {
         return new Binding(
                 slot,
                 generation,
-                sequence + 1,
+                newSequence,
                 newWrite,
                 owner,
                 catalog,
