@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 /** A test that is given another program's port takes that program's answers for those of its own node. */
 class PortBlocksIT {
     @Test
+    @SuppressWarnings("LockOnNonEnclosingClassLiteral") // Tests that run beside it must not take the next port.
     void aPortThatWasTakenAfterItsBlockWasClaimedIsPassedOver() throws IOException {
         synchronized (PortBlocks.class) {
             try (var stranger = listenJustAfterAFreePort()) {
