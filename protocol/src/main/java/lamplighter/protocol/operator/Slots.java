@@ -55,7 +55,8 @@ public final class Slots {
                                 count, foreseeable[0] ? new InitialBindings(roster.slots(), write, at) : null))
                         : Optional.empty()))
                 // The restore before a recovery may have taken the objects away, or put others in their place.
-                .thenCompose(_ -> session.rosters().roster().floor() == floor ? Futures.done() : open(count, afterCollection));
+                .thenCompose(_ ->
+                        session.rosters().roster().floor() == floor ? Futures.done() : open(count, afterCollection));
     }
 
     /** Empty if the object is missing or corrupt. */
