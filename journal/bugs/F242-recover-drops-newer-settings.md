@@ -11,4 +11,7 @@ Within one history such a copy has the same choices as the roster, so preferring
 
 **Tests.** `RecoveryTest.theSettingsThatBoxesKnowOutrankAnOlderRosterHoweverOftenThatIsHalted`, seen to fail without the fix. `butAnOlderCopyOutranksNoLaterSetting` guards the other direction.
 
-**Cost.** None.
+**This fix was broken** by an independent test. A box that started during `recover` read the restored roster with its halts, and saved those settings under that higher epoch, over the true ones.
+A box now gives its copy the epoch of the last choice too. `andABoxThatStartsOnThatRosterDoesNotReplaceThem` was seen to fail without that.
+
+**Cost.** The epoch that a box tells `recover` to start above ([K5](K5-generations-fall-after-a-clock-step.md)) may be lower by the changes that one head holds, which come out of the slack of 10,000.

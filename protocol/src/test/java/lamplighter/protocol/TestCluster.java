@@ -109,14 +109,19 @@ public final class TestCluster {
     /** They only say that they run that release. */
     public void startBoxesOf(String release, String... names) {
         for (String name : names) {
-            TestWorld.Machine machine = world.machine(name);
-            var box = new Box(
-                    machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps(name));
-            machines.put(name, machine);
-            boxes.put(name, box);
-            box.start();
+            launchBox(release, name);
         }
         settle();
+    }
+
+    /** Does not wait for it to join. */
+    public void launchBox(String release, String name) {
+        TestWorld.Machine machine = world.machine(name);
+        var box =
+                new Box(machine.context(), new Profile(name, "pool", name + ":1", "key", 1, release), new NoApps(name));
+        machines.put(name, machine);
+        boxes.put(name, box);
+        box.start();
     }
 
     public void powerOff(String box) {

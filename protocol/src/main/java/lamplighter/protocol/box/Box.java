@@ -199,7 +199,7 @@ public final class Box {
         if (damage != null) {
             stopClaiming();
             memory.keep();
-            choices.keep(follower.roster());
+            choices.keep(follower.roster(), follower.head());
             if (current != null) {
                 drainMetDamage = drained != null;
                 end("the bucket cannot be trusted: " + damage, false);

@@ -6,6 +6,9 @@ import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.SpareCopy;
 import lamplighter.protocol.roster.Roster;
+import lamplighter.protocol.roster.RosterHead;
+import lamplighter.protocol.roster.RosterHistory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts what a box knows of the roster into a bucket that may have forgotten it. From that copy {@code recover} learns the
@@ -20,10 +23,17 @@ final class ChoicesKeeper {
         copy = RosterChoices.spareCopy(context);
     }
 
-    /** Call it for as long as the damage lasts, since a restore may yet replace the copy. */
-    void keep(Roster lastTrusted) {
-        if (saving.isDone() && lastTrusted.epoch() > 0) {
-            saving = copy.read().thenCompose(_ -> copy.save(RosterChoices.of(lastTrusted)));
+    /**
+     * Call it for as long as the damage lasts, since a restore may yet replace the copy. The copy gets the epoch of the last
+     * choice: halts raise a restored roster's own, and a box that started on that one would replace the newer choices.
+     *
+     * @param head that roster's; null if the box has read none
+     */
+    void keep(Roster lastTrusted, @Nullable RosterHead head) {
+        if (saving.isDone() && head != null) {
+            var choices =
+                    new RosterChoices(RosterHistory.lastChoice(head), lastTrusted.settings(), lastTrusted.drained());
+            saving = copy.read().thenCompose(_ -> copy.save(choices));
         }
     }
 }

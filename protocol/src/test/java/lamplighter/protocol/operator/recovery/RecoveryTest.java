@@ -166,6 +166,22 @@ class RecoveryTest {
         assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
     }
 
+    @Test
+    void andABoxThatStartsOnThatRosterDoesNotReplaceThem() {
+        Runnable restore = world.backUp();
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
+        world.runFor(Duration.ofSeconds(3));
+        restore.run();
+        world.runFor(Duration.ofSeconds(3));
+
+        var recovery = Recovery.run(cluster.context, false, Progress.NONE);
+        world.runFor(Duration.ofSeconds(3));
+        cluster.launchBox("test", "late");
+        world.await(recovery);
+
+        assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLowBudgetThatOutlivesItsCatalogCapsTheSlotsAgain(boolean emptied) {
