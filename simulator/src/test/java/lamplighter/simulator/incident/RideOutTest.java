@@ -214,12 +214,42 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void norIsOneWhoseSiteStillWritesAndHearsNoReply() {
+        BoxMachine box = openRiding();
+        runUntilItHasBeaten(box);
+        long lastBeat = lifeOf(box).lastBeatAt();
+        box.uplink().delayReplies("", LOST, seconds(70));
+        fleet.edges().forEach(edge -> edge.uplink().cut(seconds(70)));
+        allBut(box).forEach(other -> other.isolate(seconds(70)));
+
+        var removal = fleet.operator().remove(List.of(SHOP));
+        runFor(60);
+
+        assertThat(lifeOf(box).lastBeatAt()).isGreaterThan(lastBeat);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(removal.isOver()).isFalse();
+    }
+
+    @Test
+    void aRemovalDoesNotWaitForAMemberThatItsGuardHasSealed() {
+        BoxMachine box = openRiding();
+        allBut(box).forEach(Machine::powerOff);
+        box.kill();
+        runFor(5);
+
+        var removal = fleet.operator().remove(List.of(SHOP));
+
+        assertThat(runUntil(removal::isOver)).isLessThan(5);
+        assertThat(removal.succeeded()).isTrue();
+    }
+
+    @Test
     void onceARemovalIsDoneNoOutageBringsItsHostnameBack() {
         BoxMachine box = openRiding();
         long generation = shop().generation();
         var removal = fleet.operator().remove(List.of(SHOP));
 
-        assertThat(runUntil(removal::isOver)).as("a beat, and no lease").isLessThan(8);
+        assertThat(runUntil(removal::isOver)).as("two beats, and no lease").isLessThan(12);
         splitOff(box, seconds(60));
 
         assertThat(removal.succeeded()).isTrue();

@@ -5,10 +5,11 @@ import static java.util.stream.Collectors.toCollection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -24,10 +25,11 @@ import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Owner;
 import lamplighter.protocol.roster.Roster;
 import lamplighter.protocol.time.LocalTick;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits for the boxes that may ride out an outage. One that is cut off with its edges hears of no change to the catalog, and
- * serves on for any time. Until it is sealed, only its next beat tells it from one that is well.
+ * serves on for any time. Until it is sealed, only its next beats tell it from one that is well.
  *
  * <p>Changes that wait together share their reads.
  */
@@ -37,6 +39,9 @@ final class Riders {
 
     /** A site that reaches the bucket this long after a change has had its edges poll the catalog twice. */
     private static final Duration EDGES_FOLLOW = Duration.ofSeconds(1);
+
+    /** One lands though the site hears no reply. The second is written on the version that the reply to the first gave. */
+    private static final int NEW_BEATS = 2;
 
     private static final Duration POLL = Duration.ofMillis(400);
 
@@ -52,8 +57,8 @@ final class Riders {
         /** The owners of the slots, past and present, that may still be riding. Each with one of those slots. */
         final Map<Owner, Integer> owners = new LinkedHashMap<>();
 
-        /** The sequence of each one's beat when this wait first read it. */
-        final Map<Owner, Long> firstBeats = new HashMap<>();
+        /** The sequences of each one's beats that this wait has read. */
+        final Map<Owner, Set<Long>> beatsSeen = new HashMap<>();
 
         Wait(List<Integer> slots) {
             unread = new TreeSet<>(slots);
@@ -77,7 +82,7 @@ final class Riders {
             owners.keySet()
                     .removeIf(owner -> roster.hasLeft(owner)
                             ? roster.knowsStopped(owner)
-                            : isInTouch(owner, Optional.ofNullable(beats.get(owner.box()))));
+                            : cannotRideUnawares(owner, beats.get(owner.box())));
             if (owners.isEmpty()) {
                 result.complete(null);
             } else if (context.elapsed(began, LIMIT)) {
@@ -90,13 +95,16 @@ final class Riders {
             }
         }
 
-        /** One whose beat does not ride out stops with its lease, unless it reaches the bucket again. */
-        private boolean isInTouch(Owner owner, Optional<Beat> stored) {
-            return stored.filter(beat -> beat.incarnation().equals(owner.incarnation()) && beat.verdict() == null)
-                    .filter(beat -> beat.witnesses() == null
-                            || !beat.witnesses().ridesOut()
-                            || beat.sequence() > firstBeats.computeIfAbsent(owner, _ -> beat.sequence()))
-                    .isPresent();
+        /** A beat that names no term to ride on ends with its lease, or is the seal of a box that has stopped. */
+        private boolean cannotRideUnawares(Owner owner, @Nullable Beat beat) {
+            if (beat == null || !beat.incarnation().equals(owner.incarnation())) {
+                return false;
+            } else if (beat.witnesses() == null || !beat.witnesses().ridesOut()) {
+                return true;
+            }
+            Set<Long> seen = beatsSeen.computeIfAbsent(owner, _ -> new HashSet<>());
+            seen.add(beat.sequence());
+            return beat.verdict() == null && seen.size() > NEW_BEATS;
         }
     }
 
