@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import lamplighter.transport.http.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -143,6 +144,24 @@ class LimitsTest {
             }
             app.send(OK);
             assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aBoxLearnsOfAShortTimeForAReplyAndItsAppDoesNot() throws IOException {
+        try (var chain = new Chain(Chain.limits(10, 1000, Duration.ofSeconds(45)));
+                var client = chain.client()) {
+            List<Duration> told = new CopyOnWriteArrayList<>();
+            chain.onEdge = exchange -> exchange.forward(chain.box, new Envelope("shop", 0, 1, 1));
+            chain.onBox = exchange -> {
+                told.add(exchange.edgesReplyTimeout());
+                exchange.forward(chain.app);
+            };
+            client.send("GET / HTTP/1.1\nHost: a\nLamplighter-Reply-Timeout: 1\n\n");
+            try (var app = chain.accept()) {
+                assertThat(app.read().headers()).doesNotContainKey("lamplighter-reply-timeout");
+            }
+            assertThat(told).containsExactly(Duration.ofSeconds(45));
         }
     }
 

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class SlotApps {
     private static final Duration CUT_TICK = Duration.ofMillis(10);
 
-    /** Well within the time for which an edge awaits a reply. */
-    private static final Duration HOLD_IN_A_LONG_DRAIN = Duration.ofSeconds(20);
+    /** In a long drain, a request is kept for this part of the time for which its edge awaits a reply. */
+    private static final int HOLDS_PER_REPLY_TIMEOUT = 3;
 
     private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
     private static final Duration STOP_RETRY = Duration.ofSeconds(1);
@@ -89,7 +89,7 @@ final class SlotApps {
             usage.app.serve(request);
         } else {
             held.add(request);
-            scheduler.after(longestHold(), () -> {
+            scheduler.after(longestHold(request), () -> {
                 if (held.contains(request)) {
                     request.turnAway(Refusal.MOVING);
                 }
@@ -102,8 +102,10 @@ final class SlotApps {
      * An edge's hold covers the usual drain. An operator who allows a longer one wants requests to wait for it, and an edge does not
      * count the time for which they are kept here.
      */
-    private Duration longestHold() {
-        return drainsLong() ? HOLD_IN_A_LONG_DRAIN : RoutedRequest.HELD_AT_A_BOX;
+    private Duration longestHold(AdmittedRequest request) {
+        return drainsLong()
+                ? request.exchange().edgesReplyTimeout().dividedBy(HOLDS_PER_REPLY_TIMEOUT)
+                : RoutedRequest.HELD_AT_A_BOX;
     }
 
     private boolean drainsLong() {

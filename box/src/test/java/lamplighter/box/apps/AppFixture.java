@@ -61,6 +61,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     Preparer.Step prepare;
     Duration prepareLead = Duration.ZERO;
 
+    volatile Duration edgesReplyTimeout = Duration.ofMinutes(1);
     volatile double idleCores;
     volatile boolean readsChunks;
     volatile Upstream.Check check;
@@ -177,6 +178,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     CompletableFuture<HttpResponse<String>> send(String method, String app, String path, BodyPublisher body) {
         var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
                 .header("Lamplighter-Route", "1 5 1 " + app)
+                .header("Lamplighter-Reply-Timeout", Long.toString(edgesReplyTimeout.toMillis()))
                 .method(method, body);
         return edge.sendAsync(request.build(), BodyHandlers.ofString());
     }

@@ -159,6 +159,16 @@ class QuietMomentTest {
     }
 
     @Test
+    void butNotForAsLongAsItsEdgeAwaitsAReply() throws Exception {
+        fixture.drainTimeout = ofSeconds(35);
+        fixture.edgesReplyTimeout = ofSeconds(3);
+        fixture.open().get("shop").get();
+        assertThat(awaitQuiet(true).get()).isTrue();
+
+        assertThat(refusal(fixture.get("shop").orTimeout(15, SECONDS))).isEqualTo("moving");
+    }
+
+    @Test
     void whatWaitedOutSuchADrainGoesBackSoThatItsEdgeAwaitsTheReplyAnew() throws Exception {
         fixture.drainTimeout = ofSeconds(35);
         var _ = fixture.open().send("GET", "shop", "/poll");

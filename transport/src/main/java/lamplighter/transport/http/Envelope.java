@@ -2,6 +2,7 @@ package lamplighter.transport.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record Envelope(String app, int slot, long generation, long catalogVersion) {
     private static final AsciiString ROUTE = AsciiString.cached("lamplighter-route");
+    private static final AsciiString REPLY_TIMEOUT = AsciiString.cached("lamplighter-reply-timeout");
+    private static final Duration USUAL_REPLY_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Tells the box if the edge awaits a reply for less than the usual time. */
+    static void writeReplyTimeout(Duration timeout, HttpHeaders headers) {
+        if (timeout.compareTo(USUAL_REPLY_TIMEOUT) < 0) {
+            headers.setInt(REPLY_TIMEOUT, (int) timeout.toMillis());
+        }
+    }
+
+    static Duration replyTimeoutIn(HttpHeaders headers) {
+        Integer millis = headers.getInt(REPLY_TIMEOUT);
+        return millis == null ? USUAL_REPLY_TIMEOUT : Duration.ofMillis(millis);
+    }
 
     public void writeTo(HttpHeaders headers) {
         headers.set(ROUTE, slot + " " + generation + " " + catalogVersion + " " + app);

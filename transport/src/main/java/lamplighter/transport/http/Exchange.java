@@ -43,6 +43,7 @@ public final class Exchange {
     private final boolean upgrade;
     private final boolean saidLast;
     private final @Nullable Envelope envelope;
+    private final Duration edgesReplyTimeout;
     private final Expectation expectation;
     private String app;
     private Shares.@Nullable Place place;
@@ -69,6 +70,9 @@ public final class Exchange {
                 && upload.isEmpty();
         saidLast = !HttpUtil.isKeepAlive(request) && upload.isEmpty() && !upgrade;
         envelope = loop.isOnBox() ? Envelope.of(request.headers()) : null;
+        edgesReplyTimeout = loop.isOnBox()
+                ? Envelope.replyTimeoutIn(request.headers())
+                : loop.limits().reply();
         app = envelope == null ? "" : envelope.app();
         Headers.prepareForNextHop(request, upgrade, !loop.isOnBox());
     }
@@ -81,6 +85,11 @@ public final class Exchange {
     /** On a box: what the edge says this request is for. Null if that is missing or malformed. */
     public @Nullable Envelope envelope() {
         return envelope;
+    }
+
+    /** For how long, at least, the edge awaits the start of a reply. */
+    public Duration edgesReplyTimeout() {
+        return edgesReplyTimeout;
     }
 
     public InetSocketAddress peer() {
@@ -137,6 +146,7 @@ public final class Exchange {
                     "The edge is short of CPU, and this app has the most requests.");
         } else if (takePlace(box.id(), app)) {
             route.writeTo(request.headers());
+            Envelope.writeReplyTimeout(edgesReplyTimeout, request.headers());
             forward(box);
         } else {
             refuse(SERVICE_UNAVAILABLE, Answers.OVERLOADED, "The app or its box has too many requests open.");
