@@ -15,6 +15,8 @@ Sending the request again needs proof that it was not read, and none was found:
 | A probe just ahead of the request, whose missing answer is the proof | Tried on Node 20: the handler of a pipelined request finds `res.socket` null. |
 | `Expect: 100-continue` on the request | The app sees the header, and may pass it on. |
 | A reset before any reply | An app that has acted can send one too. |
+| The kernel's word that the close came before our bytes were acknowledged | Sound, by reading, but a blocked app's kernel has acknowledged them long before. Not built. |
+| Sending the request's last bytes only once the app has read its first | By reading, the loop can block between the two reads, and its timer still fires first. Not built. |
 | No reuse | Two thirds of such an app's requests [fail](../one-connection-per-request.md). |
 
 **Test.** `ProbeTest.aBusyAppThatAcceptsInTimeGetsNoSecondRequestOnAConnection`.

@@ -11,6 +11,7 @@
 
 **What is open.** Any other server that accepts so slowly starves: `open-bugs/F146-unknown-server-that-accepts-slowly-starves.cjs`, expected to fail. A promise alone gave visitors each other's pages (F11).
 Learning a server's answer to the probe would show every probe to the app, and a request hidden in an unread body could imitate that answer.
+Without such a question there is no fix. The server cannot be made to accept faster, so a connection must be reused. But one that will write a stray reply later has sent the same bytes so far as one that will not, and that reply looks like the next.
 
 **Tests.** `ProbeTest.aLaggingUvicornThatPromisesToKeepAConnectionNeedsNoProbe` and `butItDoesAfterAnErrorOrAReplyWithNoBodyOrBehindAFront`.
 
