@@ -1,11 +1,26 @@
-# F224: `hosts show` does not say since when a failing app is dark (open)
+# F224: `hosts show` did not say since when a failing app was dark
 
 **Found by** an independent check of the promises, in 3 of 3 runs.
 
-**How it shows.** It gives `dark: true` and the reason, but `dark_since` is null. By reading, so it is for an owner that edges cannot reach or that has just restarted, and for a move that is stuck.
+**How it showed.** It gave `dark: true` and the reason, but `dark_since` was null. So it was for an owner that edges cannot reach or that has just restarted, and for a move that is stuck.
 
-**Cause.** The bucket holds no time for these. A beat has an app's trouble and not its age, an edge's report is dated anew at each renewal, and a row has no date.
+**Cause.** The bucket held no time for these.
 
-**Left to try.** Add the age to the beat's entry for the app, and a first date to the edge's report. A stuck move would need a date in the catalog. None of this has been tried.
+**Fix.** Each is stored only while there is trouble, but for the moves' dates, and in a write that is made anyway.
 
-**Test.** `hostsShowSaysSinceWhenAFailingAppIsDark` in the protocol's `KnownGapsTest`, expected to fail.
+| dark because | since | stored in |
+|---|---|---|
+| The app fails | The first request that it did not answer on its present box | The age, last in its entry in the beat |
+| Edges cannot reach its owner | The first of them began to fail it | An age in seconds for each box in an edge's report |
+| Its move is stuck | The commit that began the move | The head, for the last 64 versions that began one |
+| Its owner has restarted | The new incarnation began | The beat had that. |
+
+On real processes the first three were right to within 0.6 s, and 0.4.0's `hosts show` read the same bucket as before.
+
+A node of 0.4.0 writes none of these and drops the last two, so the time can be null during an upgrade. An edge states its own again within 4 s. `recover` drops the moves' dates.
+An app that has been tried on other boxes is dated on the last: an earlier date would have to travel in the binding, which was not worth a change there.
+
+**Tests.** In `FleetReportsTest`: `aFailingAppIsDarkForAsLongAsItsBoxSays`, `aStuckMoveKeepsItsDateThroughLaterChanges` and `aBoxThatBeatsButThatNoEdgeReachesIsNotCalledHealthy`.
+`OnDemandAppTest.aFailingAppIsDatedFromTheFirstRequestThatItDidNotAnswer`. A restarted owner has none.
+
+**Cost.** No request more, and no byte in a sound box's beat. The head grows by up to 1.5 kB once hostnames have been moved.

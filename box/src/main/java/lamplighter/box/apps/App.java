@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import java.time.Duration;
 import lamplighter.protocol.ownership.Tenure;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ public interface App {
     /** Why its requests fail, or null. */
     default @Nullable String trouble() {
         return null;
+    }
+
+    /** For how long it has owed an answer. It means something only while it has {@link #trouble}. */
+    default Duration failingFor() {
+        return Duration.ZERO;
     }
 
     /** The kind of app that a box runs. */

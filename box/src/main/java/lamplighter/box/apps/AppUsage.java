@@ -49,6 +49,9 @@ final class AppUsage {
         long lasting = requests.stream()
                 .filter(request -> request.isLasting(now, drain))
                 .count();
-        return new AppLoad(name, slot, (int) Math.round(perMinute), requests.size(), (int) lasting, app.trouble());
+        String trouble = app.trouble();
+        Long troubleMillis = trouble == null ? null : app.failingFor().toMillis();
+        return new AppLoad(
+                name, slot, (int) Math.round(perMinute), requests.size(), (int) lasting, trouble, troubleMillis);
     }
 }

@@ -88,6 +88,9 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     private LocalTick startedAt = LocalTick.LONG_AGO;
     private LocalTick lastUsed = LocalTick.LONG_AGO;
     private LocalTick endingSince = LocalTick.LONG_AGO;
+    /** The first request or failure after its last answer. */
+    private @Nullable LocalTick unansweredSince;
+
     private boolean hasListened;
     private boolean lapsed;
 
@@ -108,6 +111,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     @Override
     public void serve(AdmittedRequest request) {
         request.setRecipient(this);
+        noteUnanswered();
         if (state == State.AWAKE && upstream != null && !host.launcher().listenerIsUnchanged(run)) {
             awaitListening().poll(upstream.address());
         }
@@ -272,6 +276,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public void answering() {
+        unansweredSince = null;
         health.answered();
         if (hangs != null) {
             hangs.clear();
@@ -322,6 +327,11 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             host.metrics().crashed();
             LOG.log(WARNING, "app " + name + " failed: " + cause + "; no new start for " + pause.toMillis() + " ms");
         }
+        if (health.trouble() == null) {
+            unansweredSince = null;
+        } else {
+            noteUnanswered();
+        }
         host.starts().gone(this);
         List.copyOf(whenGone).forEach(Runnable::run);
         whenGone.clear();
@@ -353,6 +363,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     public void restart(Runnable done) {
         Runnable afresh = () -> {
             health.forgetFailures();
+            unansweredSince = null;
             done.run();
         };
         if (state == State.ASLEEP) {
@@ -417,6 +428,17 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         }
         Duration silent = hangs == null ? null : hangs.suspectFor();
         return silent == null ? health.trouble() : "it has answered nothing for " + silent.toSeconds() + " s";
+    }
+
+    @Override
+    public Duration failingFor() {
+        return traffic.now().since(unansweredSince == null ? endingSince : unansweredSince);
+    }
+
+    private void noteUnanswered() {
+        if (unansweredSince == null) {
+            unansweredSince = traffic.now();
+        }
     }
 
     private List<AdmittedRequest> takeWaiting() {

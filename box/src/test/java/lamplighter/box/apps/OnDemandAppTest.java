@@ -164,6 +164,19 @@ class OnDemandAppTest {
     }
 
     @Test
+    void aFailingAppIsDatedFromTheFirstRequestThatItDidNotAnswer() throws Exception {
+        fixture.listensAtOnce = false;
+        var request = fixture.open().get("shop");
+        var run = fixture.nextRun();
+        Thread.sleep(3000);
+        run.end(Ending.exited(3));
+        assertThat(refusal(request)).isEqualTo("app-failed");
+
+        eventually("it is reported", () -> troubles().contains("it does not start: exited with status 3"));
+        assertThat(fixture.apps.load().getFirst().troubleMillis()).isBetween(3000L, 60_000L);
+    }
+
+    @Test
     void aBoxOnWhichFiveAppsInARowDoNotStartComplainsForAWhile() throws Exception {
         var complaints = new LinkedBlockingQueue<String>();
         fixture.boxHealth.reportTo(complaint -> complaints.add(String.valueOf(complaint)));

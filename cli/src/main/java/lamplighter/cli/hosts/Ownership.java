@@ -9,6 +9,7 @@ import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.operator.status.SlotStatus;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.protocol.roster.Member;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /** The part that {@code hosts show} and {@code apps show} share: who serves it or why nobody does, and its last move. */
@@ -22,12 +23,9 @@ record Ownership(AppReport report) {
                 .put("address", server == null ? null : server.profile().address())
                 .put("generation", binding == null ? null : binding.generation())
                 .put("slot", report.rows().getFirst().slot())
-                .put("dark", slotStatus.isDark() || trouble() != null);
-        if (trouble() != null) {
-            json.put("why_dark", trouble()).putNull("dark_since");
-        }
-        if (slotStatus.isDark()) {
-            json.put("why_dark", slotStatus.whyDark()).put("dark_since", Objects.toString(slotStatus.since(), null));
+                .put("dark", whyDark() != null);
+        if (whyDark() != null) {
+            json.put("why_dark", whyDark()).put("dark_since", Objects.toString(darkSince(), null));
         }
         if (binding != null && binding.generation() > 0) {
             json.putObject("last_move")
@@ -45,14 +43,14 @@ record Ownership(AppReport report) {
             Profile profile = server.profile();
             table.row("Box", "%s in pool %s, at %s".formatted(profile.box(), profile.pool(), profile.address()))
                     .row("Incarnation", server.incarnation());
-            if (trouble() != null) {
-                table.row("Dark", Objects.requireNonNull(trouble()));
-            }
-        } else {
-            table.row("Dark", slotStatus.whyDark());
-            if (slotStatus.since() != null) {
-                table.row("Dark since", Words.moment(slotStatus.since(), report.now()));
-            }
+        }
+        String why = whyDark();
+        if (why != null) {
+            table.row("Dark", why);
+        }
+        StoreTime since = darkSince();
+        if (since != null) {
+            table.row("Dark since", Words.moment(since, report.now()));
         }
         table.row("Slot", report.rows().getFirst().slot());
         if (binding != null && binding.generation() > 0) {
@@ -62,7 +60,14 @@ record Ownership(AppReport report) {
         return table;
     }
 
-    private @Nullable String trouble() {
-        return report.slotStatus().troubleOf(report.rows().getFirst().app());
+    private @Nullable String whyDark() {
+        SlotStatus slotStatus = report.slotStatus();
+        return slotStatus.isDark()
+                ? slotStatus.whyDark()
+                : slotStatus.troubleOf(report.rows().getFirst().app());
+    }
+
+    private @Nullable StoreTime darkSince() {
+        return report.slotStatus().darkSince(report.rows().getFirst().app());
     }
 }

@@ -2,12 +2,17 @@ package lamplighter.protocol.catalog;
 
 import static java.util.Comparator.comparingInt;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param log the newest row of each key that changed after {@code since}, oldest first
  * @param reservedMillis asks other writers to hold back for this long, so that a slow change is not starved by quick
  *     ones; only a hint
+ * @param moves when the last few versions that wrote a moving row were made; only for reports, and 0.4.0 drops them
  */
 public record CatalogHead(
         long version,
@@ -36,13 +42,17 @@ public record CatalogHead(
         List<PageRef> pages,
         long since,
         List<Row> log,
-        long reservedMillis) {
+        long reservedMillis,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        SortedMap<Long, StoreTime> moves) {
     public static final String KEY = "catalog/head";
     public static final String COPY_KEY = "catalog/copy";
     public static final int MAX_SLOTS = 1 << 22;
     public static final int DEFAULT_SLOTS = 8192;
 
     private static final int WRITES_KEPT = 32;
+    private static final int MOVES_KEPT = 64;
 
     public CatalogHead {
         writes = List.copyOf(writes);
@@ -53,6 +63,32 @@ public record CatalogHead(
         }
     }
 
+    /** With no move dated. */
+    public CatalogHead(
+            long version,
+            List<String> writes,
+            long recovered,
+            int slotLimit,
+            long apps,
+            long hostnames,
+            List<PageRef> pages,
+            long since,
+            List<Row> log,
+            long reservedMillis) {
+        this(
+                version,
+                writes,
+                recovered,
+                slotLimit,
+                apps,
+                hostnames,
+                pages,
+                since,
+                log,
+                reservedMillis,
+                new TreeMap<>());
+    }
+
     public static CatalogHead empty(int slotLimit, String write) {
         return new CatalogHead(1, List.of(write), 0, slotLimit, 0, 0, List.of(), 1, List.of(), 0);
     }
@@ -60,7 +96,17 @@ public record CatalogHead(
     /** The next version, with the same rows. */
     public CatalogHead reserving(long millis, String newWrite) {
         return new CatalogHead(
-                version + 1, writesWith(newWrite), recovered, slotLimit, apps, hostnames, pages, since, log, millis);
+                version + 1,
+                writesWith(newWrite),
+                recovered,
+                slotLimit,
+                apps,
+                hostnames,
+                pages,
+                since,
+                log,
+                millis,
+                moves);
     }
 
     /** Null if the page is empty. */
@@ -93,6 +139,16 @@ public record CatalogHead(
                     Row now = logged.get(row);
                     return now != null && (now.equals(row) || now.version() > earlier.version);
                 });
+    }
+
+    /** With the next version among them. */
+    SortedMap<Long, StoreTime> movesWith(StoreTime now) {
+        var recent = new TreeMap<>(moves);
+        recent.put(version + 1, now);
+        if (recent.size() > MOVES_KEPT) {
+            recent.pollFirstEntry();
+        }
+        return recent;
     }
 
     List<String> writesWith(String write) {

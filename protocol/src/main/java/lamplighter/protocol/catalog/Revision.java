@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lamplighter.protocol.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +41,25 @@ public final class Revision {
         }
     }
 
+    /** One that dates no move. */
+    public Revision(
+            CatalogHead base, List<Row> changed, List<Row> dropped, Totals totals, String write, boolean hurried) {
+        this(base, changed, dropped, totals, write, hurried, null);
+    }
+
     /**
      * @param changed at most one row per key, each of the next version
      * @param dropped tombstones to forget, of other keys than those, or else of other slots
      * @param hurried folds nothing unless it must, to be quick enough to win against other writers
      */
     public Revision(
-            CatalogHead base, List<Row> changed, List<Row> dropped, Totals totals, String write, boolean hurried) {
+            CatalogHead base,
+            List<Row> changed,
+            List<Row> dropped,
+            Totals totals,
+            String write,
+            boolean hurried,
+            @Nullable StoreTime now) {
         this.dropped = Set.copyOf(dropped);
         long version = base.version() + 1;
         var kept = new TreeSet<>(Row.BY_KEY);
@@ -95,7 +108,8 @@ public final class Revision {
                 List.copyOf(pages.values()),
                 dropped.isEmpty() ? Math.max(base.since(), left) : version,
                 log.subList(leaving, log.size()),
-                0);
+                0,
+                now != null && changed.stream().anyMatch(Row::isMoving) ? base.movesWith(now) : base.moves());
     }
 
     /** The pages that a change of that many rows is likely to fold, so that they can be read before it is known. */

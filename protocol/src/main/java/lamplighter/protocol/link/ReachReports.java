@@ -2,6 +2,9 @@ package lamplighter.protocol.link;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,11 +38,23 @@ public final class ReachReports {
      *
      * @param floor the roster's, because members are numbered afresh after {@code recover}
      * @param unreached the numbers of members
+     * @param seconds for how long each of those has failed; empty once 0.4.0 has written the directory
      */
-    public record Report(StoreTime at, long floor, List<Integer> unreached) {
+    public record Report(
+            StoreTime at,
+            long floor,
+            List<Integer> unreached,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<Long> seconds) {
         public Report {
             requireNonNull(at);
             requireNonNull(unreached);
+        }
+
+        private @Nullable StoreTime failingSince(int member) {
+            int index = unreached.indexOf(member);
+            return index < 0 || index >= seconds.size() ? null : at.minus(Duration.ofSeconds(seconds.get(index)));
         }
 
         /** A date from the future is as bad as an old one: the store's clock has stepped back. */
@@ -58,10 +74,12 @@ public final class ReachReports {
     private final NavigableMap<String, Set<Integer>> byEdge = new TreeMap<>();
     private final NavigableSet<String> atFault = new TreeSet<>();
     private final Map<Integer, NavigableSet<String>> complainants = new TreeMap<>();
+    private final Map<String, Report> reports;
     private final int fewestComplaints;
 
     /** Leaves out reports that have expired, and members that have left. */
     public ReachReports(Map<String, Report> reports, StoreTime now, Roster roster) {
+        this.reports = reports;
         var failedBy = new HashMap<Integer, Integer>();
         reports.forEach((edge, report) -> {
             if (report.isCurrentAt(now) && report.floor() == roster.floor()) {
@@ -118,6 +136,15 @@ public final class ReachReports {
     public Set<String> complainants(Member member) {
         Set<String> edges = complainants.get(member.number());
         return edges == null ? Set.of() : edges;
+    }
+
+    /** When the first of its {@link #complainants} began to fail it, or null if none says. */
+    public @Nullable StoreTime failingSince(Member member) {
+        return complainants(member).stream()
+                .map(edge -> requireNonNull(reports.get(edge)).failingSince(member.number()))
+                .filter(Objects::nonNull)
+                .min(Comparator.comparingLong(StoreTime::epochMillis))
+                .orElse(null);
     }
 
     /** Whether the member should give its slots to a box that is reached better. */

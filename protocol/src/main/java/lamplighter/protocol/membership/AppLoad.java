@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,16 +24,18 @@ import org.jspecify.annotations.Nullable;
  * @param open requests and streams in flight
  * @param lasting those of them that a move would have to cut
  * @param trouble why its requests fail, or null
+ * @param troubleMillis for how long they have failed on this box; null with no trouble, and from 0.4.0
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"app", "slot", "perMinute", "open", "lasting", "trouble"})
+@JsonPropertyOrder({"app", "slot", "perMinute", "open", "lasting", "trouble", "troubleMillis"})
 public record AppLoad(
         String app,
         int slot,
         int perMinute,
         int open,
         int lasting,
-        @Nullable String trouble) {
+        @Nullable String trouble,
+        @Nullable Long troubleMillis) {
     /** An app that has had no request for this long is no longer reported. */
     public static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(10);
 
@@ -47,6 +51,17 @@ public record AppLoad(
 
     public AppLoad {
         requireNonNull(app);
+    }
+
+    public AppLoad(String app, int slot, int perMinute, int open, int lasting, @Nullable String trouble) {
+        this(app, slot, perMinute, open, lasting, trouble, null);
+    }
+
+    /** A sound app's entry is no longer than it need be. */
+    @JsonValue
+    List<@Nullable Object> stored() {
+        List<@Nullable Object> fields = Arrays.asList(app, slot, perMinute, open, lasting, trouble, troubleMillis);
+        return troubleMillis == null ? fields.subList(0, fields.size() - 1) : fields;
     }
 
     /** Whether it only says that the list of apps in trouble is cut. */

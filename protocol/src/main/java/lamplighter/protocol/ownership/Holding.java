@@ -146,7 +146,9 @@ public final class Holding implements Tenure {
 
     @Override
     public List<AppLoad> inheritedFailures() {
-        return context.elapsed(claimedAt, AppLoad.FORGOTTEN_AFTER) ? List.of() : startFailures.inherited(binding);
+        return context.elapsed(claimedAt, AppLoad.FORGOTTEN_AFTER)
+                ? List.of()
+                : startFailures.inherited(binding, context.now().since(claimedAt));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package lamplighter.protocol.ownership;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,7 @@ final class StartFailures {
     }
 
     /** The apps for which the slot came here, until they answer. Any thread may ask. */
-    List<AppLoad> inherited(Binding binding) {
+    List<AppLoad> inherited(Binding binding, Duration heldFor) {
         return !binding.cause().contains(DOES_NOT_START)
                 ? List.of()
                 : binding.failedOn().entrySet().stream()
@@ -43,7 +44,8 @@ final class StartFailures {
                                 0,
                                 0,
                                 "it did not start on " + String.join(" and ", app.getValue())
-                                        + ", and has not answered since"))
+                                        + ", and has not answered since",
+                                heldFor.toMillis()))
                         .toList();
     }
 

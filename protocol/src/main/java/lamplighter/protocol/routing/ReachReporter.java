@@ -66,6 +66,7 @@ final class ReachReporter {
     private LocalTick readAt = LocalTick.LONG_AGO;
     private ReachReports verdict = ReachReports.NONE;
 
+    private final Map<Integer, LocalTick> failingSince = new HashMap<>();
     private boolean triedAll;
     private @Nullable Survey survey;
     private boolean writing;
@@ -137,6 +138,8 @@ final class ReachReporter {
                 || sessions.all().stream().allMatch(session -> session.wasEverReached() || session.isFailing());
         Set<Integer> allFailing = numbersOf(BoxSession::isFailing);
         failingCount = allFailing.size();
+        failingSince.keySet().removeIf(number -> !allFailing.contains(number) && !failing.contains(number));
+        allFailing.forEach(number -> failingSince.putIfAbsent(number, context.now()));
         surge.review(outage, allFailing);
         Set<Integer> nowFailing = numbersOf(session -> session.isFailing() && mayReport(session));
         if (sessions.isStrained(context.now())) {
@@ -240,7 +243,12 @@ final class ReachReporter {
         if (!hasPlace || !isFresh || !matters) {
             return Optional.empty();
         }
-        reports.put(edge, new Report(found.now(), floor, own));
+        List<Long> seconds = own.stream()
+                .map(number -> context.now()
+                        .since(failingSince.getOrDefault(number, surveyedAt))
+                        .toSeconds())
+                .toList();
+        reports.put(edge, new Report(found.now(), floor, own, seconds));
         return Optional.of(listing.withReports(reports).replacing(found, context.uniqueId()));
     }
 
@@ -257,7 +265,7 @@ final class ReachReporter {
         readAt = context.now();
         var withOwn = new TreeMap<>(stored);
         if (unreached != null && !context.elapsed(surveyedAt, ReachReports.LIFETIME)) {
-            withOwn.put(edge, new Report(now, floor, unreached));
+            withOwn.put(edge, new Report(now, floor, unreached, List.of()));
         }
         ReachReports before = verdict;
         verdict = new ReachReports(withOwn, now, sessions.roster());

@@ -21,6 +21,10 @@ public record StoreTime(@JsonValue long epochMillis) {
         return Duration.ofMillis(epochMillis - earlier.epochMillis);
     }
 
+    public StoreTime minus(Duration span) {
+        return new StoreTime(epochMillis - span.toMillis());
+    }
+
     @Override
     public String toString() {
         return Instant.ofEpochMilli(epochMillis).toString();

@@ -15,8 +15,17 @@ class AppLoadTest {
         var load = new AppLoad("shop", 7, 60, 2, 1, null);
 
         assertThat(new String(Json.encode(load), UTF_8)).isEqualTo("[\"shop\",7,60,2,1,null]");
-        assertThat(Json.decode("[\"shop\",7,60,2,1,null,{\"new\":1}]".getBytes(UTF_8), AppLoad.class))
+        assertThat(Json.decode("[\"shop\",7,60,2,1,null,null,{\"new\":1}]".getBytes(UTF_8), AppLoad.class))
                 .contains(load);
+        assertThat(Json.decode(Json.encode(load), AppLoad.class)).contains(load);
+    }
+
+    @Test
+    void theAgeOfItsTroubleGoesLast() {
+        var load = new AppLoad("shop", 7, 60, 2, 1, "hung", 9L);
+
+        assertThat(new String(Json.encode(load), UTF_8)).isEqualTo("[\"shop\",7,60,2,1,\"hung\",9]");
+        assertThat(Json.decode(Json.encode(load), AppLoad.class)).contains(load);
     }
 
     @Test

@@ -11,12 +11,10 @@ import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.catalog.CatalogFollower;
 import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.cluster.Cluster;
-import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
-import lamplighter.protocol.operator.status.SlotStatus;
 import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -87,20 +85,6 @@ class KnownGapsTest {
         world.runFor(Duration.ofSeconds(25));
 
         Gap.unless(added.isDone());
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F224-no-time-for-a-failing-app.md", withExceptions = Gap.class)
-    void hostsShowSaysSinceWhenAFailingAppIsDark() {
-        cluster.add("shop.example", null);
-        cluster.startBoxes("a");
-        cluster.loads.put("a", List.of(new AppLoad("shop.example", 0, 1, 0, 0, "it does not start")));
-        world.runFor(Duration.ofSeconds(10));
-
-        SlotStatus status = cluster.explain("shop.example").slotStatus();
-
-        assertThat(status.troubleOf("shop.example")).isNotNull();
-        Gap.unless(status.since() != null);
     }
 
     @Test

@@ -300,8 +300,14 @@ final class CatalogWriter {
 
     private CompletableFuture<CatalogHead> revise(
             Batch batch, int losses, String reservation, Catalog base, CatalogDraft draft, List<Row> changed) {
-        var revision =
-                new Revision(base.head(), changed, draft.dropped(), draft.totals(), outer.uniqueId(), losses > 0);
+        var revision = new Revision(
+                base.head(),
+                changed,
+                draft.dropped(),
+                draft.totals(),
+                outer.uniqueId(),
+                losses > 0,
+                session.rosters().storeNow());
         // A small change overflows the log only after rivals have filled it.
         boolean hasRivals = losses > 0 || changed.size() < base.head().log().size();
         boolean reserves = (losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals))

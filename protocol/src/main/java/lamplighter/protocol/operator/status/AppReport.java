@@ -51,7 +51,7 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus sl
                             .findFirst()
                             .orElseThrow(() -> notFound(hostname, catalog.ofHostname(hostname)));
                     return explain(session, List.of(row))
-                            .thenApply(found -> row.isMoving() ? found.moving(row) : found);
+                            .thenApply(found -> row.isMoving() ? found.moving(row, catalog) : found);
                 }));
     }
 
@@ -72,8 +72,8 @@ public record AppReport(List<Row> rows, @Nullable Binding binding, SlotStatus sl
                 }));
     }
 
-    private AppReport moving(Row row) {
-        return new AppReport(rows, binding, SlotStatus.moving(row), now);
+    private AppReport moving(Row row, Catalog catalog) {
+        return new AppReport(rows, binding, SlotStatus.moving(row, catalog.head()), now);
     }
 
     /** How much state the app has committed, or nothing if it has none or that is about to be purged. */

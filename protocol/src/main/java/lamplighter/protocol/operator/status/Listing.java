@@ -39,7 +39,8 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
     private static List<Entry> entries(Catalog catalog, OwnerSurvey survey, Set<Row> unmet) {
         return Stream.concat(catalog.rows().filter(Row::isLive), catalog.moving().stream())
                 .sorted(Row.BY_KEY)
-                .map(row -> new Entry(row, row.isLive() ? statusOf(row, survey, unmet) : SlotStatus.moving(row)))
+                .map(row -> new Entry(
+                        row, row.isLive() ? statusOf(row, survey, unmet) : SlotStatus.moving(row, catalog.head())))
                 .toList();
     }
 

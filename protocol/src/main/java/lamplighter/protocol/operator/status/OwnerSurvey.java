@@ -201,7 +201,7 @@ public final class OwnerSurvey {
                         newer,
                         // One admitted since the beats were read has just beaten.
                         member -> member.admitted() > roster.epoch()
-                                ? new SlotStatus(member, "", null, List.of())
+                                ? new SlotStatus(member, "", null, List.of(), null)
                                 : SlotStatus.ownedBy(member, beats.get(member.box()), reach),
                         member -> member.admitted() > roster.epoch() || isRunning(member)))
                 .orElseGet(() -> SlotStatus.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));

@@ -1,8 +1,11 @@
 package lamplighter.protocol.operator.status;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.link.ReachReports;
 import lamplighter.protocol.membership.AppLoad;
@@ -23,27 +26,42 @@ import org.jspecify.annotations.Nullable;
  * @param server the member that serves it, or null if it is dark
  * @param since when it went dark, if that is known
  * @param apps what the server's beat says of its apps, in this slot or not
+ * @param beatAt when that beat was stored
  */
 public record SlotStatus(
-        @Nullable Member server, String whyDark, @Nullable StoreTime since, List<AppLoad> apps) {
+        @Nullable Member server,
+        String whyDark,
+        @Nullable StoreTime since,
+        List<AppLoad> apps,
+        @Nullable StoreTime beatAt) {
     public boolean isDark() {
         return server == null;
     }
 
     /** Why requests for the app fail though the slot is served, or null. */
     public @Nullable String troubleOf(String app) {
-        return apps.stream()
-                .filter(load -> load.app().equals(app))
-                .findFirst()
-                .or(() -> apps.stream().filter(AppLoad::standsForTheRest).findAny())
-                .filter(load -> load.trouble() != null)
+        return troubled(app)
                 .map(load -> "app %s %s failing: %s"
                         .formatted(app, load.standsForTheRest() ? "may be" : "is", load.trouble()))
                 .orElse(null);
     }
 
+    /** Since when the app's requests have failed, for want of a server or for its own trouble, if that is known. */
+    public @Nullable StoreTime darkSince(String app) {
+        Long millis = troubled(app).map(AppLoad::troubleMillis).orElse(null);
+        return millis == null || beatAt == null ? since : beatAt.minus(Duration.ofMillis(millis));
+    }
+
+    private Optional<AppLoad> troubled(String app) {
+        return apps.stream()
+                .filter(load -> load.app().equals(app))
+                .findFirst()
+                .or(() -> apps.stream().filter(AppLoad::standsForTheRest).findAny())
+                .filter(load -> load.trouble() != null);
+    }
+
     static SlotStatus dark(String why, @Nullable StoreTime since) {
-        return new SlotStatus(null, why, since, List.of());
+        return new SlotStatus(null, why, since, List.of(), null);
     }
 
     /** Of a slot that this member owns. A beat of a later incarnation means that it is sealed, and about to leave. */
@@ -54,7 +72,9 @@ public record SlotStatus(
         }
         Beat beat = stored.beat();
         if (!beat.incarnation().equals(member.incarnation())) {
-            return dark("its owner " + box + " has restarted", null);
+            return dark(
+                    "its owner " + box + " has restarted",
+                    stored.modified().minus(Duration.ofMillis(beat.uptimeMillis())));
         }
         if (beat.verdict() != null) {
             return dark("its owner %s is %s (%s)".formatted(box, beat.state().text(), beat.cause()), stored.modified());
@@ -69,17 +89,19 @@ public record SlotStatus(
             return dark(
                     "its owner %s has its lease, but requests from %s do not reach it"
                             .formatted(box, String.join(", ", reach.complainants(member))),
-                    null);
+                    reach.failingSince(member));
         }
-        return new SlotStatus(member, "", null, beat.load().apps());
+        return new SlotStatus(member, "", null, beat.load().apps(), stored.modified());
     }
 
     static SlotStatus belowFloor() {
         return dark("the bucket has lost the order that raises its generation; run 'lamplighter recover'", null);
     }
 
-    static SlotStatus moving(Row row) {
-        return dark("it is being given to app " + row.movingTo() + "; if that lasts, repeat the command", null);
+    static SlotStatus moving(Row row, CatalogHead head) {
+        return dark(
+                "it is being given to app " + row.movingTo() + "; if that lasts, repeat the command",
+                head.moves().get(row.version()));
     }
 
     /**

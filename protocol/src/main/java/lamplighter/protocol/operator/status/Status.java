@@ -96,7 +96,8 @@ public record Status(
                         .toList();
                 List<Listing.Entry> examples = Stream.of(
                                 rows.stream().map(row -> new Listing.Entry(row, requireNonNull(dark.get(row.slot())))),
-                                moving.stream().map(row -> new Listing.Entry(row, SlotStatus.moving(row))),
+                                moving.stream()
+                                        .map(row -> new Listing.Entry(row, SlotStatus.moving(row, names.head()))),
                                 belowFloor.stream().map(row -> new Listing.Entry(row, SlotStatus.belowFloor())))
                         .flatMap(entries -> entries)
                         .limit(EXAMPLES)

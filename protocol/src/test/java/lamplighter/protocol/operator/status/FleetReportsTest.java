@@ -14,6 +14,7 @@ import lamplighter.protocol.catalog.PageRef;
 import lamplighter.protocol.link.EdgeProfile;
 import lamplighter.protocol.link.Link;
 import lamplighter.protocol.link.ToBox;
+import lamplighter.protocol.membership.AppLoad;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
@@ -96,6 +97,10 @@ class FleetReportsTest {
         assertThat(cluster.status().boxes()).extracting(BoxReport::state).containsExactly("unreachable");
         assertThat(cluster.explain("a3.example").slotStatus().whyDark())
                 .contains("requests from edge-1 do not reach it");
+        Duration darkFor = darkFor("a3.example");
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(darkFor).isBetween(Duration.ZERO, Duration.ofSeconds(20));
+        assertThat(darkFor("a3.example")).isCloseTo(darkFor.plusSeconds(60), Duration.ofSeconds(2));
 
         edge.kill();
         world.runFor(Duration.ofSeconds(20));
@@ -248,6 +253,39 @@ class FleetReportsTest {
         assertThat(cluster.status().examples())
                 .extracting(entry -> entry.row().hostname())
                 .containsExactly("a0.example");
+    }
+
+    @Test
+    void aStuckMoveKeepsItsDateThroughLaterChanges() {
+        cluster.add(TestCluster.numbered("a", 2));
+        cluster.startBoxes("a");
+        long before = cluster.head().version();
+        TestWorld.Machine interrupted = world.machine("interrupted");
+        var _ = new HostChanges(interrupted.context())
+                .add(List.of(new Assignment("a0.example", "other")), true, Progress.NONE);
+        world.runUntil(() -> cluster.head().version() > before);
+        interrupted.kill();
+
+        world.runFor(Duration.ofMinutes(5));
+        cluster.add("later.example", null);
+
+        assertThat(darkFor("a0.example")).isCloseTo(Duration.ofMinutes(5), Duration.ofSeconds(3));
+    }
+
+    @Test
+    void aFailingAppIsDarkForAsLongAsItsBoxSays() {
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a");
+        cluster.loads.put("a", List.of(new AppLoad("shop.example", 0, 1, 0, 0, "it does not start", 90_000L)));
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(darkFor("shop.example")).isBetween(Duration.ofSeconds(90), Duration.ofSeconds(95));
+    }
+
+    private Duration darkFor(String hostname) {
+        AppReport report = cluster.explain(hostname);
+        return report.now()
+                .since(report.slotStatus().darkSince(report.rows().getFirst().app()));
     }
 
     @Test
