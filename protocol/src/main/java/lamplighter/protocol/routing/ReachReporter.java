@@ -197,7 +197,9 @@ final class ReachReporter {
         }
         failing = numbersOf(session -> session.isDoubtful() && mayReport(session));
         recoveredAt = yetToReturn.retainAll(failing) ? context.now() : recoveredAt;
-        if (!current.ofAll() && failing.size() > 1) {
+        // A survey that had no box to try says nothing of one that has answered meanwhile.
+        boolean healed = current.samples().isEmpty() && !sessions.all().stream().allMatch(BoxSession::isDoubtful);
+        if (healed || (!current.ofAll() && failing.size() > 1)) {
             beginSurvey(true);
             return;
         }

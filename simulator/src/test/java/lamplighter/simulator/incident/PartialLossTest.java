@@ -11,11 +11,13 @@ import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Settings;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Traffic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Boxes that beat, but that some or all of the edges cannot reach (rule 15). */
 class PartialLossTest extends Incident {
@@ -30,6 +32,21 @@ class PartialLossTest extends Incident {
     }
 
     private long claimsBefore;
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.6, 0.7, 0.8, 0.9, 1.0, 1.1, 1.2, 1.3, 1.4, 1.5, 1.6})
+    void anEdgeWhosePathsHealDuringItsSurveyLeavesNoReportStanding(double stall) {
+        open(2, 1, 6, Settings.DEFAULT);
+        for (BoxMachine box : fleet.boxes()) {
+            edge().cutPathTo(box, seconds(stall));
+            box.cutPathTo(edge(), seconds(stall));
+        }
+        IntStream.range(0, 6).forEach(n -> edge().request(SimulatedFleet.hostname(n), false, _ -> {}));
+
+        runFor(stall + 4);
+
+        assertThat(status().darkHostnames()).isZero();
+    }
 
     @ParameterizedTest
     @CsvSource({
