@@ -6,11 +6,13 @@
 
 **Cause.** A box gave a request back for an unsettled commit only once the run was gone. The edge took the time until then for the app's start.
 
-**Fix.** It does so while the run is stopping too. Both cases end after 25.5 s.
+**Fix.** It does so while the run is stopping too, once none of its commits has been settled for 0.75 s.
 
-**Test.** `OnDemandAppTest.andSoItDoesWhileThatRunIsStillStopping`.
+**The first version** took any commit in flight for that. An independent test of it had an app that saved without a break for 30 s of its stop, on a sound bucket: 2 and 3 of 32 requests got `bucket-away`.
 
-**Cost.** If an app commits without a break for over 25 s of its stop, a request that waits for it is refused.
+**Tests.** `OnDemandAppTest.andSoItDoesWhileThatRunIsStillStopping` and `CommitRateTest.anAppThatCommitsWithoutABreakIsNotStuck`.
+
+**Cost.** A request that arrives as the commit begins to hang can wait a second more than others.
 
 ## Three other leads, which are no bugs
 

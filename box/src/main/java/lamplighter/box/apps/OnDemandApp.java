@@ -42,6 +42,9 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     /** What an app is left for reading a request before it may be frozen. */
     private static final Duration TIME_TO_READ = Duration.ofMillis(250);
 
+    /** A run that is stopping may commit as often as it likes, while the bucket settles each within this time. */
+    private static final Duration SLOW_COMMIT = Duration.ofMillis(750);
+
     static final String APP_FAILED = "app-failed";
 
     private static final System.Logger LOG = System.getLogger("lamplighter.app");
@@ -154,7 +157,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
                     || request.exchange().hasReachedApp()) {
                 return;
             }
-            if (tenure.isSaving(name)) {
+            if (state == State.ENDING ? tenure.isStuckSaving(name, SLOW_COMMIT) : tenure.isSaving(name)) {
                 request.turnAway(Refusal.BUCKET_AWAY);
             } else if (state == State.ENDING) {
                 giveBackWhileSaving(request); // It may yet commit.

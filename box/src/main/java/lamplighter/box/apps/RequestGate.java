@@ -14,6 +14,7 @@ import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Handler;
+import lamplighter.transport.http.Limits;
 
 /**
  * Where every request from an edge comes in. It reaches an app only if the gate admits it (rule 12), and only if there
@@ -33,7 +34,7 @@ public final class RequestGate implements Handler {
         this.apps = apps;
         this.held = new HeldReplies(traffic);
         this.metrics = metrics;
-        places = new RequestPlaces(maxRequests);
+        places = new RequestPlaces(maxRequests, Limits.BOX.connections());
     }
 
     @Override

@@ -11,9 +11,11 @@ final class RequestPlaces {
     private final Shares served;
     private final Shares waiting;
 
-    RequestPlaces(int maxRequests) {
+    /** @param connections those that wait must leave some, since the box turns a connection away before it knows the app */
+    RequestPlaces(int maxRequests, int connections) {
         served = new Shares(1, () -> maxRequests);
-        waiting = new Shares(1, () -> Math.clamp((long) WAITING_PER_SERVED * maxRequests, 0, Integer.MAX_VALUE));
+        int spare = Math.max(connections - maxRequests, connections / 2);
+        waiting = new Shares(1, () -> Math.clamp((long) WAITING_PER_SERVED * maxRequests, 0, spare));
     }
 
     /** Null if the app has its share. */

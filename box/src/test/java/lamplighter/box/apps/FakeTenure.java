@@ -19,6 +19,7 @@ final class FakeTenure implements Tenure {
     volatile boolean open = true;
     volatile boolean leaseRunning = true;
     volatile boolean saving;
+    volatile boolean stuck;
     final List<String> movesAskedFor = new CopyOnWriteArrayList<>();
 
     private final Map<String, byte[]> states = new ConcurrentHashMap<>();
@@ -70,6 +71,11 @@ final class FakeTenure implements Tenure {
     @Override
     public boolean isSaving(String app) {
         return saving;
+    }
+
+    @Override
+    public boolean isStuckSaving(String app, Duration span) {
+        return stuck;
     }
 
     @Override

@@ -102,10 +102,11 @@ class OnDemandAppTest {
         assertThat(fixture.open().get("shop").get().body()).isEqualTo("run 1");
         fixture.apps.restart(fixture.tenure, "shop", () -> {});
         eventually("it is asked to stop", () -> fixture.runs.getFirst().askedToStop);
-        var request = fixture.get("shop");
-        assertStillWaiting(request, ofSeconds(1));
-
         fixture.tenure.saving = true;
+        var request = fixture.get("shop");
+        assertStillWaiting(request, ofSeconds(2));
+
+        fixture.tenure.stuck = true;
 
         assertThat(refusal(request.orTimeout(30, SECONDS))).isEqualTo("bucket-away");
         assertThat(fixture.nextRun().isAlive()).isTrue();

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -60,8 +59,8 @@ final class CommitQueue {
     private final Map<String, Entry> sent = new LinkedHashMap<>();
     private final Map<String, LocalTick> nextAllowed = new HashMap<>();
 
-    /** The apps in {@link #waiting} or {@link #sent}, for other threads. */
-    private final Set<String> unsettled = ConcurrentHashMap.newKeySet();
+    /** The apps in {@link #waiting} or {@link #sent}, for other threads, each with when it began to wait or last had a commit settled. */
+    private final Map<String, LocalTick> unsettled = new ConcurrentHashMap<>();
 
     CommitQueue(Context context) {
         this.context = context;
@@ -73,11 +72,17 @@ final class CommitQueue {
 
     /** Any thread may ask. */
     boolean has(String app) {
-        return unsettled.contains(app);
+        return unsettled.containsKey(app);
+    }
+
+    /** Any thread may ask. */
+    boolean isStuck(String app, Duration span) {
+        LocalTick since = unsettled.get(app);
+        return since != null && context.elapsed(since, span);
     }
 
     void add(String app, byte[] state, Consumer<Tenure.Commit> outcome) {
-        unsettled.add(app);
+        unsettled.putIfAbsent(app, context.now());
         Entry entry = waiting.computeIfAbsent(app, _ -> new Entry(state));
         entry.state = state;
         if (!entry.callers.isEmpty() && entry.callers.getFirst().answered) {
@@ -160,12 +165,13 @@ final class CommitQueue {
 
     private void answerSent(Tenure.Commit result) {
         List<Entry> all = List.copyOf(sent.values());
+        sent.keySet().forEach(app -> unsettled.put(app, context.now()));
         sent.clear();
         forgetSettled();
         all.forEach(entry -> entry.answer(result));
     }
 
     private void forgetSettled() {
-        unsettled.removeIf(app -> !waiting.containsKey(app) && !sent.containsKey(app));
+        unsettled.keySet().removeIf(app -> !waiting.containsKey(app) && !sent.containsKey(app));
     }
 }

@@ -176,6 +176,11 @@ public final class Holding implements Tenure {
     }
 
     @Override
+    public boolean isStuckSaving(String app, Duration span) {
+        return commits.isStuck(app, span);
+    }
+
+    @Override
     public void commit(String app, byte[] state, Consumer<Commit> outcome) {
         if (state.length > Binding.MAX_STATE_BYTES) {
             throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package lamplighter.protocol.ownership;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.protocol.membership.AppLoad;
@@ -45,6 +46,9 @@ public interface Tenure {
 
     /** Whether one of the app's commits may yet change its state, even one that was answered as unknown. */
     boolean isSaving(String app);
+
+    /** Whether it has been saving for that long with no commit settled. */
+    boolean isStuckSaving(String app, Duration span);
 
     /**
      * Replaces the app's state, of at most {@link Binding#MAX_STATE_BYTES}. Commits that wait together share one write,

@@ -92,10 +92,24 @@ class CommitRateTest {
         cluster.world.runFor(Duration.ofSeconds(21));
         assertThat(outcomes).containsExactly(Tenure.Commit.UNKNOWN);
         assertThat(tenure.isSaving("shop")).isTrue();
+        assertThat(tenure.isStuckSaving("shop", Duration.ofSeconds(20))).isTrue();
         assertThat(tenure.isSaving("blog")).isFalse();
         cluster.world.failWith(null);
         cluster.world.runUntil(() -> !tenure.isSaving("shop"));
         assertThat(tenure.state("shop")).asString(UTF_8).isEqualTo("1");
+    }
+
+    @Test
+    void anAppThatCommitsWithoutABreakIsNotStuck() {
+        cluster.add("shop.example", "shop");
+        cluster.startBoxes("a");
+        Tenure tenure = cluster.serving("shop.example");
+
+        for (int i = 0; i < 1000; i++) {
+            tenure.commit("shop", Integer.toString(i).getBytes(UTF_8), outcomes::add);
+            cluster.world.runFor(Duration.ofMillis(2));
+            assertThat(tenure.isStuckSaving("shop", Duration.ofMillis(500))).isFalse();
+        }
     }
 
     @Test
