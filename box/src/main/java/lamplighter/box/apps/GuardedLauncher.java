@@ -64,6 +64,11 @@ public final class GuardedLauncher implements Launcher {
         environment.put("LAMPLIGHTER_STATE_TOKEN", token);
         int id = guard.start(tenure.lifeOf(app), port.port(), environment, new Runner.Listener() {
             @Override
+            public void heldBack(int run, boolean isHeld) {
+                listener.heldBack(run, isHeld);
+            }
+
+            @Override
             public void started(int run, String address) {
                 listener.started(run, address);
             }

@@ -96,6 +96,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     private boolean hasListened;
     private boolean lapsed;
+    private boolean held;
 
     /** Why the box ended the run, if that was the app's fault. */
     private @Nullable String failure;
@@ -192,6 +193,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         fate = new RunFate(host.launcher(), run);
         startedAt = traffic.now();
         hasListened = false;
+        held = false;
         health.launched();
         awaitListening();
         setAwake(true);
@@ -235,6 +237,21 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     private void failToListen(Duration within) {
         kill("it stopped listening and is being restarted");
         failure = "accepted no connection within " + within.toMillis() + " ms";
+    }
+
+    /** The start timeout runs only once the app does. Until then it is waiting its turn. */
+    @Override
+    public void heldBack(int heldRun, boolean isHeld) {
+        held = isHeld;
+        requireNonNull(listenWait).setLapsed(lapsed || held);
+        if (held) {
+            traffic.after(host.starts().patienceLeft(this), () -> {
+                if (held && run == heldRun && state == State.WAKING) {
+                    kill();
+                    waitedTooLong();
+                }
+            });
+        }
     }
 
     @Override
@@ -358,7 +375,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             hangs.clear();
         }
         if (listenWait != null) {
-            listenWait.setLapsed(isLapsed);
+            listenWait.setLapsed(isLapsed || held);
         }
     }
 

@@ -3,14 +3,13 @@ package lamplighter.box.apps;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.DoubleSupplier;
 import lamplighter.protocol.time.LocalTick;
 import lamplighter.protocol.time.Scheduler;
+import lamplighter.protocol.time.Spans;
 
 /**
  * Decides when each wanted app starts, so that a storm of wakes leaves CPU to the apps that run already (rule 14), and
@@ -69,7 +68,10 @@ public final class StartQueue {
     private final Scheduler traffic;
     private final Map<Candidate, LocalTick> queued = new LinkedHashMap<>();
     private final Map<Candidate, LocalTick> starting = new HashMap<>();
-    private final Set<Candidate> awake = new HashSet<>();
+
+    /** Each with the time at which it was queued. */
+    private final Map<Candidate, LocalTick> awake = new HashMap<>();
+
     private LocalTick sampledAt = LocalTick.LONG_AGO;
     private LocalTick fullUntil = LocalTick.LONG_AGO;
     private boolean ticking;
@@ -84,6 +86,13 @@ public final class StartQueue {
         if (queued.putIfAbsent(app, traffic.now()) == null && !ticking) {
             tick();
         }
+    }
+
+    /** How much longer an app that has been launched may wait for its start to begin. */
+    Duration patienceLeft(Candidate app) {
+        LocalTick now = traffic.now();
+        return Spans.max(
+                Duration.ZERO, awake.getOrDefault(app, now).plus(LONGEST_WAIT).since(now));
     }
 
     void listens(Candidate app) {
@@ -138,15 +147,14 @@ public final class StartQueue {
                 makeRoom(apps.subList(i, apps.size()), now);
                 return;
             }
-            queued.remove(app);
+            awake.put(app, queued.remove(app));
             starting.put(app, now);
-            awake.add(app);
         }
     }
 
     private void makeRoom(List<Candidate> wanted, LocalTick now) {
-        long ending = awake.stream().filter(Candidate::isEnding).count();
-        List<Candidate> idle = awake.stream()
+        long ending = awake.keySet().stream().filter(Candidate::isEnding).count();
+        List<Candidate> idle = awake.keySet().stream()
                 .filter(app -> app.idleSince(now).plus(LEAST_IDLE).isBefore(now))
                 .sorted(Comparator.comparingLong(app -> app.idleSince(now).nanos()))
                 .limit(Math.max(0, wanted.size() - ending))

@@ -138,6 +138,11 @@ final class Guard implements Runner.Listener {
     }
 
     @Override
+    public void heldBack(int run, boolean isHeld) {
+        agent.send(new ToAgent.HeldBack(run, isHeld));
+    }
+
+    @Override
     public void started(int run, String address) {
         agent.send(new ToAgent.Started(run, address));
     }

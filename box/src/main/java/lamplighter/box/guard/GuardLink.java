@@ -84,7 +84,7 @@ public final class GuardLink {
         this.runner = runner;
         this.scheduler = scheduler;
         long freezeMillis = runner == null ? 0 : runner.kind().freezeTime().toMillis();
-        outlook = new ToAgent.Outlook(freezeMillis, freezeMillis, Integer.MAX_VALUE, false, null);
+        outlook = new ToAgent.Outlook(freezeMillis, freezeMillis, Integer.MAX_VALUE, 0, false, null);
         if (runner != null && runner.kind() == RunnerSettings.Kind.COMMAND) {
             Orphans.adoptAsAgent(scheduler);
             secondFreeze = new SecondFreeze(runner);
@@ -169,7 +169,8 @@ public final class GuardLink {
     }
 
     public int mostRuns() {
-        return driverRidesOut ? FreezeTiming.MOST_RUNS_RIDING : outlook.mostRuns();
+        ToAgent.Outlook now = outlook;
+        return (driverRidesOut ? FreezeTiming.MOST_RUNS_RIDING : now.mostRuns()) - now.stuckLeftovers();
     }
 
     public void setRidesOut(boolean ridesOut) {
@@ -279,10 +280,18 @@ public final class GuardLink {
                     scheduler.execute(frozenChanged);
                 }
             }
+            case ToAgent.HeldBack(int run, boolean isHeld) -> scheduler.execute(() -> heldBack(run, isHeld));
             case ToAgent.Started(int run, String address) -> scheduler.execute(() -> reports.started(run, address));
             case ToAgent.Confirmed(int run, boolean stillRuns) -> scheduler.execute(() -> confirmed(run, stillRuns));
             case ToAgent.Unharmed(int run) -> scheduler.execute(() -> unharmed(run));
             case ToAgent.Gone(int run, Ending ending) -> scheduler.execute(() -> reports.gone(run, ending));
+        }
+    }
+
+    private void heldBack(int run, boolean isHeld) {
+        Entry entry = runs.get(run);
+        if (entry != null) {
+            entry.listener().heldBack(run, isHeld);
         }
     }
 

@@ -47,6 +47,7 @@ final class GuardedApps implements Runner.Listener {
     private final Runner.Listener agent;
     private final Deque<Run> waiting = new ArrayDeque<>();
     private final Set<Integer> running = new HashSet<>();
+    private final Set<Integer> heldBack = new HashSet<>();
     private LocalTick renewedAt = LocalTick.LONG_AGO;
     private LocalTick leaseEnd = LocalTick.LONG_AGO;
     private Duration room = Timings.LONGEST_LEASE;
@@ -158,6 +159,7 @@ final class GuardedApps implements Runner.Listener {
     private boolean cancelStart(int run) {
         boolean cancelled = waiting.removeIf(candidate -> candidate.id() == run);
         if (cancelled) {
+            heldBack.remove(run);
             agent.gone(run, Ending.interrupted("never started"));
         }
         return cancelled;
@@ -186,17 +188,25 @@ final class GuardedApps implements Runner.Listener {
         }
         Duration granted = left.plus(scheduler.now().since(renewedAt));
         runner.setFreezeNear(!running.isEmpty() && left.compareTo(Spans.times(granted, NEAR_SHARE)) < 0);
-        Run run = waiting.stream()
-                .filter(next -> !runner.hasLeftover(next.app()))
-                .findFirst()
-                .orElse(null);
-        if (leftoverHunts == 0 && run != null && couldFreezeOneMore()) {
+        List<Run> ready = waiting.stream()
+                .filter(next -> leftoverHunts == 0 && !runner.hasLeftover(next.app()))
+                .toList();
+        if (!ready.isEmpty() && couldFreezeOneMore()) {
+            Run run = ready.getFirst();
             // One start, then the clock again: a burst of starts must not carry us past the deadline.
             nextCheck = scheduler.after(Duration.ZERO, this::enforce);
             waiting.remove(run);
             running.add(run.id());
+            if (heldBack.remove(run.id())) {
+                agent.heldBack(run.id(), false);
+            }
             runner.start(run);
         } else if (!running.isEmpty() || !waiting.isEmpty()) {
+            for (Run run : ready) {
+                if (heldBack.add(run.id())) {
+                    agent.heldBack(run.id(), true);
+                }
+            }
             nextCheck = scheduler.after(Spans.min(left, LONGEST_WAIT), this::enforce);
         }
     }
@@ -226,7 +236,12 @@ final class GuardedApps implements Runner.Listener {
         Duration forAll = Spans.max(lead, Spans.min(runner.longestFreezeTime(), runner.freezeTime(runs + 1)));
         Duration wanted = Spans.max(wantedFor(forAll), lead.plus(runner.thawTime()));
         var now = new ToAgent.Outlook(
-                lead.toMillis(), wanted.toMillis(), runner.mostRuns(), frozen && runs > 0, runner.trouble());
+                lead.toMillis(),
+                wanted.toMillis(),
+                runner.mostRuns(),
+                runner.stuckLeftovers(),
+                frozen && runs > 0,
+                runner.trouble());
         if (!now.equals(outlook)) {
             outlook = now;
             outlooks.accept(now);

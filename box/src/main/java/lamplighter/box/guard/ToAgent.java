@@ -22,8 +22,12 @@ sealed interface ToAgent {
             long freezeMillis,
             long wantedMillis,
             int mostRuns,
+            int stuckLeftovers,
             boolean frozen,
-            @Nullable String trouble) implements ToAgent {}
+            @Nullable String trouble)
+            implements ToAgent {}
+
+    record HeldBack(int run, boolean isHeld) implements ToAgent {}
 
     record Started(int run, String address) implements ToAgent {}
 

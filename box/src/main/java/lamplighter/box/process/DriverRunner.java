@@ -345,6 +345,11 @@ final class DriverRunner implements Runner {
     }
 
     @Override
+    public int stuckLeftovers() {
+        return (int) leftovers.values().stream().filter(DriverRun::hasResisted).count();
+    }
+
+    @Override
     public @Nullable String trouble() {
         return listings.trouble();
     }

@@ -75,6 +75,11 @@ public interface Runner {
         return Integer.MAX_VALUE;
     }
 
+    /** How many leftovers it has failed to kill. Each takes the place of one of those runs. */
+    default int stuckLeftovers() {
+        return 0;
+    }
+
     /** Why it may be unable to stop its runs, or null. */
     default @Nullable String trouble() {
         return null;
@@ -82,6 +87,9 @@ public interface Runner {
 
     /** Hears what becomes of runs. */
     interface Listener {
+        /** Whether its start waits for the lease to have room to freeze it. That time is not the app's. */
+        default void heldBack(int run, boolean isHeld) {}
+
         /** The app is to be reached at this host and port, once it listens. */
         void started(int run, String address);
 

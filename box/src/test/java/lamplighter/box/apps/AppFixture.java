@@ -67,6 +67,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     volatile Upstream.Check check;
     volatile boolean canStop = true;
     volatile boolean listensAtOnce = true;
+    volatile boolean holdsBack;
     volatile boolean stopsAtOnce = true;
     HostedApps apps;
 
@@ -91,6 +92,10 @@ final class AppFixture implements Launcher, AutoCloseable {
         FakeRun(String app, Runner.Listener listener) {
             this.app = app;
             this.listener = listener;
+        }
+
+        void setHeld(boolean held) {
+            traffic.execute(() -> listener.heldBack(id, held));
         }
 
         void listen() {
@@ -229,7 +234,9 @@ final class AppFixture implements Launcher, AutoCloseable {
         var run = new FakeRun(app, listener);
         runs.add(run);
         alive.put(run.id, run);
-        if (listensAtOnce) {
+        if (holdsBack) {
+            run.setHeld(true);
+        } else if (listensAtOnce) {
             run.listen();
         }
         launched.add(run);

@@ -86,6 +86,30 @@ class OnDemandAppTest {
     }
 
     @Test
+    void theStartTimeoutBeginsWhenTheGuardLetsTheStartGo() throws Exception {
+        fixture.holdsBack = true;
+        fixture.startTimeout = ofSeconds(1);
+        var request = fixture.open().get("shop");
+        var run = fixture.nextRun();
+        AppFixture.assertStillWaiting(request, ofSeconds(2));
+
+        run.setHeld(false);
+
+        assertThat(refusal(request)).isEqualTo("app-failed");
+    }
+
+    @Test
+    @Timeout(180)
+    void aStartThatIsHeldBackTooLongIsNoFailureOfTheApps() throws Exception {
+        fixture.holdsBack = true;
+
+        assertThat(refusal(fixture.open().get("shop"))).isEqualTo("overloaded");
+
+        fixture.holdsBack = false;
+        assertThat(fixture.get("shop").get().body()).isEqualTo("run 2");
+    }
+
+    @Test
     void aRequestWaitsAtItsEdgeWhileTheLastRunsCommitIsUnsettled() throws Exception {
         fixture.tenure.saving = true;
 

@@ -26,7 +26,7 @@ final class GuardFixture implements Runner.Listener, AutoCloseable {
     final Map<Integer, String> started = new ConcurrentHashMap<>();
     final Map<Integer, String> gone = new ConcurrentHashMap<>();
 
-    volatile ToAgent.Outlook outlook = new ToAgent.Outlook(0, 0, 0, false, null);
+    volatile ToAgent.Outlook outlook = new ToAgent.Outlook(0, 0, 0, 0, false, null);
 
     private final EventLoopGroup group = EventLoops.create("bench", 1);
     private final TrafficThread thread = new TrafficThread(group.next());

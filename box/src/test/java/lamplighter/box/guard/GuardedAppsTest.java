@@ -61,10 +61,12 @@ class GuardedAppsTest {
             CompletableFuture.runAsync(wakeTwo, thread).join();
             assertThat(runner.started).containsExactly(1);
             assertThat(runner.frozen).isFalse();
+            assertThat(runner.holds).containsExactly("2 true");
 
             CompletableFuture.runAsync(() -> apps.leaseEnds(thread.now().plus(Duration.ofMillis(wanted.get()))), thread)
                     .join();
             assertThat(runner.started).containsExactly(1, 2);
+            assertThat(runner.holds).containsExactly("2 true", "2 false");
         } finally {
             var _ = group.shutdownGracefully(0, 1, SECONDS);
         }
@@ -155,6 +157,12 @@ class GuardedAppsTest {
         volatile boolean frozen;
         volatile boolean freezeNear;
         final List<Integer> started = new CopyOnWriteArrayList<>();
+        final List<String> holds = new CopyOnWriteArrayList<>();
+
+        @Override
+        public void heldBack(int run, boolean isHeld) {
+            holds.add(run + " " + isHeld);
+        }
 
         @Override
         public void ifUnharmed(int run, Runnable then) {}

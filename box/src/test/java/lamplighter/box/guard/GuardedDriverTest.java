@@ -321,8 +321,10 @@ class GuardedDriverTest {
 
         eventually("another leftover is killed", () -> !Files.exists(another));
         assertThat(calls()).doesNotContain("start blog");
+        eventually("the agent knows that it takes a place", () -> fixture.outlook.stuckLeftovers() == 1);
         Files.delete(stuck);
         eventually("its app has started", () -> fixture.started.containsKey(2));
+        eventually("the place is free", () -> fixture.outlook.stuckLeftovers() == 0);
     }
 
     @Test
