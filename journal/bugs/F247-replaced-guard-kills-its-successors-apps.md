@@ -14,3 +14,17 @@ The successor could have killed the old guard instead, as it does its switch. Bu
 **Tests,** each seen to fail without its rule: `GuardedDriverTest.oneWhoseAppsWereAwakeLeavesTheTwinsRunOfTheSameAppAlone`; `butThatTwinStillFreezesItsOwnBesideThePredecessorsSwitch`, since taking a predecessor for a successor would leave two copies; `itDoesKillItsAppsIfTheTwinHasAnotherDriverThatKnowsNothingOfThem`, for a mistake in the first version of this fix, which left such apps alive; and `HostedAppsTest`.
 
 **Cost.** After its lease has ended, a guard with calls to make reads the process table up to four times a second.
+
+## What is open
+
+An independent test found that the first case is back if the successor's driver has another path or any other variable, even one more folder in `PATH`: 25 of 128 POSTs got 502.
+Both rules have been tried. Trusting any successor of the box left apps alive that its driver could not see, and trusting only the same call kills the successor's once. The second is kept, since two copies are worse.
+
+| weighed, and not built | why not |
+|---|---|
+| Leave the inherited variables out | `PATH` and `HOME` can choose another runtime, or another store of containers. |
+| Leave a run once the old guard's own `list` has lacked it | The successor starts the app again within a moment of killing it, and a paused guard sees nothing. |
+| Leave a run whose first socket is gone | An app can close its socket and live on, and many have no socket on this machine's `$PORT`. |
+
+An exact fix needs the successor to tell the old guard which apps it has found and killed, and there is no channel between the two.
+`open-bugs/F247-old-guard-kills-apps-of-a-successor-with-another-path.cjs` shows it, and is expected to fail.
