@@ -95,7 +95,7 @@ class OnDemandAppTest {
 
         run.setHeld(false);
 
-        assertThat(refusal(request)).isEqualTo("app-failed");
+        assertThat(refusal(request.orTimeout(30, SECONDS))).isEqualTo("app-failed");
     }
 
     @Test
@@ -103,7 +103,8 @@ class OnDemandAppTest {
     void aStartThatIsHeldBackTooLongIsNoFailureOfTheApps() throws Exception {
         fixture.holdsBack = true;
 
-        assertThat(refusal(fixture.open().get("shop"))).isEqualTo("overloaded");
+        var request = fixture.open().get("shop").orTimeout(90, SECONDS);
+        assertThat(refusal(request)).isEqualTo("overloaded");
 
         fixture.holdsBack = false;
         assertThat(fixture.get("shop").get().body()).isEqualTo("run 2");
