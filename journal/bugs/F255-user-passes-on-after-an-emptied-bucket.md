@@ -28,3 +28,5 @@ the catalog once more. A slot that is opened after a collection is read before i
 - The slot's names take over 512 KiB, which would not fit beside the most state that it may hold.
 - The slot's object was made by an interrupted import before the collection, or in the instant before the collection's last commit, and opened afterwards.
 - The app last ran there under 0.4.0, no collection came before its successor, and the slot has forgotten the deletion after 256 others. Refusing then would lock out every living app of such a slot at the upgrade.
+
+`EldersTest.aSuccessorStaysOneAfterItsSlotHasForgottenTheDeletion` shows the last case, and is expected to fail.

@@ -9,6 +9,7 @@ import lamplighter.protocol.operator.Progress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a machine is told that has no record of an app in this cluster. */
 class EldersTest {
@@ -91,6 +92,28 @@ class EldersTest {
 
         assertThat(life(cluster, SHOP).continuesFromEarlierCluster(shop)).isTrue();
         assertThat(life(cluster, BLOG).continuesFromEarlierCluster(blog)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F255-user-passes-on-after-an-emptied-bucket.md", withExceptions = Gap.class)
+    void aSuccessorStaysOneAfterItsSlotHasForgottenTheDeletion() {
+        TestCluster cluster = clusterOf(1);
+        cluster.world.await(cluster.changes.deleteApp(BLOG));
+        cluster.add(BLOG, null);
+        assertThat(life(cluster, BLOG).isSuccessor()).isTrue();
+
+        for (int i = 0; i < 300; i++) {
+            cluster.add("n" + i + ".example", null);
+            cluster.world.await(cluster.changes.deleteApp("n" + i + ".example"));
+        }
+
+        if (!life(cluster, BLOG).isSuccessor()) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     private static TestCluster clusterOf(int slots) {
