@@ -3,6 +3,7 @@ package lamplighter.simulator.check;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.roster.Member;
 import lamplighter.protocol.roster.Roster;
@@ -82,12 +83,18 @@ final class OnlySealedLeave extends Checker {
                 && life != null
                 && !life.isSealed()
                 && !beatless.contains(member.incarnation())
-                && !(afresh && fleet.store().table().hasDenied(Beat.key(member.box()), OLD_BEAT))) {
+                && !(afresh && seemsDeleted(member, life))) {
             throw broken(life + " left the roster unsealed");
         }
         if (afresh || !history.harm().toMembership()) {
             checkStopped(life);
         }
+    }
+
+    /** Only a beat that its box has truly not renewed for the longest lease. */
+    private boolean seemsDeleted(Member member, IncarnationHistory life) {
+        return now() - life.lastBeatAt() > Timings.LONGEST_LEASE.toNanos()
+                && fleet.store().table().hasDenied(Beat.key(member.box()), OLD_BEAT);
     }
 
     private void checkStopped(@Nullable IncarnationHistory life) {

@@ -19,6 +19,23 @@ import org.junit.jupiter.api.Test;
 /** A store that has lost data stops the serving that depends on it, until {@code recover}. */
 class DamageTest extends Incident {
     @Test
+    void aRecoveryDoesNotPassOverADeniedBeatThatIsBeingRenewed() {
+        open(3, 0);
+        BoxMachine box = owner();
+        fleet.store().table().setDateAhead(seconds(130));
+        runFor(10);
+        fleet.store().hide(Beat.key(box.name()), seconds(60));
+        box.uplink().delayRequests("get roster", FOR_GOOD, seconds(60));
+
+        fleet.operator().recover(_ -> {});
+        runFor(55);
+        assertThat(history.roster().floor()).isZero();
+
+        runUntil(() -> !fleet.operator().isRecovering());
+        runUntil(() -> fleet.boxes().stream().anyMatch(this::serves));
+    }
+
+    @Test
     void aBeatThatTheStoreDeniesAndListsAsOldDoesNotHoldUpARecovery() {
         open(3, 1);
         BoxMachine box = owner();

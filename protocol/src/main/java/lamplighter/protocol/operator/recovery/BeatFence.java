@@ -1,6 +1,7 @@
 package lamplighter.protocol.operator.recovery;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import lamplighter.protocol.Context;
 import lamplighter.protocol.Json;
+import lamplighter.protocol.bucket.ETag;
 import lamplighter.protocol.calls.Futures;
 import lamplighter.protocol.cluster.BoxState;
 import lamplighter.protocol.cluster.Cluster;
@@ -17,6 +19,7 @@ import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.link.EdgeDirectory;
 import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.roster.RosterHead;
@@ -38,6 +41,9 @@ final class BeatFence {
     /** By box: the incarnation whose beat was barred. */
     private final SortedMap<String, String> barred = new TreeMap<>();
 
+    /** By box: the versions that the last pass listed, and was told were not there. */
+    private Map<String, ETag> denied = Map.of();
+
     BeatFence(Session session, Progress progress, Halt halt) {
         this.session = session;
         this.context = session.context();
@@ -51,9 +57,10 @@ final class BeatFence {
      * between, and must read the roster before it serves again. One that starts after the halt is never admitted.
      */
     CompletableFuture<Void> barAndWait() {
-        return bar(_ -> true)
+        return bar(_ -> true, false)
                 .thenCompose(_ -> waitOutLeases())
-                .thenCompose(_ -> bar(beat -> beat.admitted() > 0 && !(wasBarred(beat) && beat.verdict() != null)))
+                .thenCompose(_ ->
+                        bar(beat -> beat.admitted() > 0 && !(wasBarred(beat) && beat.verdict() != null), true))
                 .thenCompose(any -> any ? waitOutLeases() : Futures.done());
     }
 
@@ -68,27 +75,42 @@ final class BeatFence {
     }
 
     /** Completes with whether there was any such beat. */
-    private CompletableFuture<Boolean> bar(Predicate<Beat> which) {
+    private CompletableFuture<Boolean> bar(Predicate<Beat> which, boolean again) {
         var found = new TreeMap<String, String>();
+        var unread = new TreeMap<String, ETag>();
         return neighboursKeys()
                 .thenCompose(foreign -> Futures.list(context, Beat.PREFIX)
                         .thenCompose(listing -> session.each(listing.entries(), "Barring beats", progress, entry -> {
                             String box = entry.key().substring(Beat.PREFIX.length());
-                            return new Beats(session)
-                                    .amend(
-                                            box,
-                                            stored -> stored.or(() ->
-                                                            foreign.contains(box) ? Optional.empty() : standIn(box))
-                                                    .filter(beat -> !beat.isSealed() && which.test(beat))
-                                                    .map(beat -> {
-                                                        found.put(box, beat.incarnation());
-                                                        return beat.evicted(context.uniqueId(), Halt.CAUSE);
-                                                    }));
+                            unread.put(box, entry.tag());
+                            return new Beats(session).amend(box, stored -> {
+                                unread.remove(box);
+                                return stored.or(() -> foreign.contains(box) ? Optional.empty() : standIn(box))
+                                        .filter(beat -> !beat.isSealed() && which.test(beat))
+                                        .map(beat -> {
+                                            found.put(box, beat.incarnation());
+                                            return beat.evicted(context.uniqueId(), Halt.CAUSE);
+                                        });
+                            });
                         })))
                 .thenApply(_ -> {
+                    if (again) {
+                        unread.forEach(this::refuseIfRenewed);
+                    }
+                    denied = unread;
                     barred.putAll(found);
                     return !found.isEmpty();
                 });
+    }
+
+    /** A false 404 is believed of a beat that seems old. Only one that has stood through the wait is surely no live box's. */
+    private void refuseIfRenewed(String box, ETag version) {
+        if (!barred.containsKey(box) && !version.equals(denied.get(box))) {
+            throw new OperatorException(
+                    OperatorException.Kind.UNAVAILABLE,
+                    "the store lists the beat of %s and gives a 404 for it, and that box may be running; the fleet stays halted, so run 'lamplighter recover' again"
+                            .formatted(box));
+        }
     }
 
     /**
