@@ -99,15 +99,29 @@ final class TombstoneCollector {
             if (planned != null) {
                 return reach(planned);
             }
-            // An edit that changes nothing still mends the head's copy, which an interrupted collection may have
-            // missed.
-            long kept = tombstones(catalog);
-            return spare(catalog, _ -> true).count() < least
-                    ? writer.edit(List.of(), Progress.NONE, _ -> new Collected(0, kept))
-                    : survey().thenCompose(
-                                    _ -> writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan))
-                            .thenCompose(this::reach);
+            // The survey may show that fewer can go, and they must be worth a handover of every slot.
+            CompletableFuture<Void> surveyed = collectable(catalog) < least ? Futures.done() : survey();
+            return surveyed.thenCompose(_ -> collectable(catalog) < least
+                    ? keepAll(catalog)
+                    : writer.edit(List.of(GenerationFloor.PLANNED), Progress.NONE, this::plan)
+                            .thenCompose(this::reach));
         });
+    }
+
+    private long collectable(Catalog catalog) {
+        return spare(catalog, _ -> true)
+                .filter(row -> !unpurged.contains(row.app()))
+                .count();
+    }
+
+    /** An edit that changes nothing still mends the head's copy, which an interrupted collection may have missed. */
+    private CompletableFuture<Collected> keepAll(Catalog catalog) {
+        long kept = tombstones(catalog);
+        return writer.edit(List.of(), Progress.NONE, _ -> new Collected(0, kept));
+    }
+
+    private void noteUnpurged(Binding binding) {
+        binding.appsKeepingState().filter(deleted::contains).forEach(unpurged::add);
     }
 
     /** A recovery lifts every slot beyond an earlier plan, which then proves nothing. */
@@ -122,9 +136,10 @@ final class TombstoneCollector {
                 range(0, session.rosters().roster().slots()),
                 "Reading slots",
                 progress,
-                slot -> slots.read(slot)
-                        .thenAccept(stored ->
-                                highest = Math.max(highest, stored.binding().generation())));
+                slot -> slots.read(slot).thenAccept(stored -> {
+                    noteUnpurged(stored.binding());
+                    highest = Math.max(highest, stored.binding().generation());
+                }));
     }
 
     /** It covers the open slots. Rows in any other get its generation as their own floor. */
@@ -174,10 +189,7 @@ final class TombstoneCollector {
                                 "",
                                 Progress.NONE,
                                 slot -> slots.read(slot).thenAccept(stored -> {
-                                    stored.binding()
-                                            .appsKeepingState()
-                                            .filter(deleted::contains)
-                                            .forEach(unpurged::add);
+                                    noteUnpurged(stored.binding());
                                     if (isWithin(plan, stored.binding())) {
                                         fenced.put(slot, stored.binding().generation());
                                     }

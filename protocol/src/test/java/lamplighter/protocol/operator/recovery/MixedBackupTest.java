@@ -144,6 +144,17 @@ class MixedBackupTest {
         assertThat(cluster.recover().losses()).singleElement().asString().contains("left with no hostname: " + SHOP);
     }
 
+    @Test
+    void aCollectionRestartsNoAppForRowsThatItMustKeep() {
+        restoreTheSlotUnnoticed();
+        long generation = cluster.serving("other0.example").generation();
+
+        assertThat(world.await(cluster.changes.collect(1, Progress.NONE)).forgotten())
+                .isZero();
+
+        assertThat(cluster.serving("other0.example").generation()).isEqualTo(generation);
+    }
+
     /** The state may be a living app's, so it must not be purged either. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
