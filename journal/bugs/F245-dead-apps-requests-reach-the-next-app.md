@@ -7,7 +7,7 @@
 **Cause.** The box checked who listens when it handed a request over, and not when the connection was made. A dial into a full queue times out after up to 400 ms and is made again, so the requests that waited never met the refusal that would have given them back.
 
 **Fix.** Each new connection is used only if, after it was made, the run still exists and the socket that was confirmed for it still listens (`Upstream.verifyConnection`). Otherwise the requests wait for the next run, as after a refusal.
-That holds for commands and for a driver's app at `$PORT`, unless that has lost its socket and is still listed, which is K3. The library's apps get the first half.
+That holds for commands and for a driver's app at `$PORT`, though for one that lives on only since [F265](F265-drivers-app-loses-its-port.md). The library's apps get the first half.
 
 Giving the requests back when the run is gone would not have been enough: the port is free before that is confirmed, and an app can close it and live on.
 

@@ -12,7 +12,7 @@
 - For commands and drivers, the box remembers which socket it confirmed, and asks the kernel before each request whether that one still has the port (`Listeners`). If not, the app is confirmed afresh.
 
 **What cannot be fixed in the box.** Take two runs. In one a runtime's helper, which is no descendant of the box, listens on the port for the app. In the other a stranger does. The driver prints the same address and lists the app in both, and the kernel shows a
-process that the box did not start. Only the driver knows which is which, so its word must be true. For the same reason, a new socket on the port of a driver's app passes if the app is still listed.
+process that the box did not start. Only the driver knows which is which, so its word must be true. A new socket on that port once passed too, if the app was still listed: see [F265](F265-drivers-app-loses-its-port.md).
 
 **Tests.** `DriverIT.aProgramThatTakesAnAppsPortAsItStartsGetsNoRequest`, `GuardedDriverTest.crashIsNoticedWithoutARequest`, `LeftoversIT.aProgramThatTakesThePortOfALiveAppGetsNoRequest`.
 

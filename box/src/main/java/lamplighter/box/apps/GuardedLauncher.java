@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import lamplighter.box.guard.GuardLink;
 import lamplighter.box.process.Ending;
 import lamplighter.box.process.Listeners;
+import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
 import lamplighter.node.BootClock;
@@ -61,7 +62,7 @@ public final class GuardedLauncher implements Launcher {
         environment.put("LAMPLIGHTER_APP", app);
         environment.put("LAMPLIGHTER_GENERATION", Long.toString(tenure.generation()));
         environment.put("LAMPLIGHTER_STATE_URL", stateApi.url());
-        environment.put("LAMPLIGHTER_STATE_TOKEN", token);
+        environment.put(Run.TOKEN, token);
         int id = guard.start(tenure.lifeOf(app), port.port(), environment, new Runner.Listener() {
             @Override
             public void heldBack(int run, boolean isHeld) {

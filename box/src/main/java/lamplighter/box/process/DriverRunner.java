@@ -11,9 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lamplighter.box.process.Driver.Done;
@@ -43,8 +41,8 @@ final class DriverRunner implements Runner {
     /** By app. */
     private final Map<String, DriverRun> leftovers = new HashMap<>();
 
-    /** For a run at {@code $PORT}: whether the socket that its {@code start} vouched for still listens. */
-    private final Map<Integer, BooleanSupplier> hasFirstSocket = new HashMap<>();
+    /** For each run at {@code $PORT}. */
+    private final Map<Integer, VouchedPort> ports = new HashMap<>();
 
     private final DeadMansSwitch lastResort;
     private final Succession succession;
@@ -97,10 +95,8 @@ final class DriverRunner implements Runner {
 
     private void started(Run run, String address) {
         lastResort.hasStarted(run.app());
-        if (address.equals("127.0.0.1:" + run.port())) {
-            ListeningSocket.on(run.port())
-                    .ifPresent(first -> hasFirstSocket.put(
-                            run.id(), () -> ListeningSocket.on(run.port()).equals(Optional.of(first))));
+        if (VouchedPort.isAt(run, address)) {
+            ports.put(run.id(), new VouchedPort(run, scheduler));
         }
         listener.started(run.id(), address);
     }
@@ -159,7 +155,7 @@ final class DriverRunner implements Runner {
     private DriverRun track(Run run) {
         DriverRun state = state(run.app(), run.environment(), ending -> {
             states.remove(run.id());
-            hasFirstSocket.remove(run.id());
+            ports.remove(run.id());
             lastResort.remove(run.app());
             disarmIfIdle();
             listener.gone(run.id(), ending);
@@ -198,9 +194,10 @@ final class DriverRunner implements Runner {
     public void confirm(int run, Consumer<Boolean> stillRuns) {
         listings.share(outcome -> {
             DriverRun state = states.get(run);
+            VouchedPort port = ports.get(run);
             if (state != null && state.isWanted() && !(outcome instanceof Done)) {
                 // A listing that failed says nothing of the app, which a "no" would get killed.
-                if (hasFirstSocket.getOrDefault(run, () -> false).getAsBoolean()) {
+                if (port != null && port.hasVouchedSocket()) {
                     stillRuns.accept(true);
                 } else {
                     scheduler.after(RELIST_PAUSE, () -> confirm(run, stillRuns));
@@ -211,7 +208,11 @@ final class DriverRunner implements Runner {
             if (state != null) {
                 killIfUnlisted(state, outcome);
             }
-            stillRuns.accept(listed);
+            if (listed && port != null) {
+                port.confirm(stillRuns);
+            } else {
+                stillRuns.accept(listed);
+            }
         });
     }
 

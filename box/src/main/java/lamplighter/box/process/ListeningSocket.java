@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,11 +22,17 @@ record ListeningSocket(String inode, String uid) {
             Set.of("0100007F", "00000000", "0000000000000000FFFF00000100007F", "0".repeat(32));
 
     static Optional<ListeningSocket> on(int port) {
-        return find("/proc/net/tcp", port).or(() -> find("/proc/net/tcp6", port));
+        return allOn(port).stream().findFirst();
+    }
+
+    /** Several may share the port. If one is of IPv4, none of IPv6 gets these connections. */
+    static List<ListeningSocket> allOn(int port) {
+        List<ListeningSocket> sockets = find("/proc/net/tcp", port);
+        return sockets.isEmpty() ? find("/proc/net/tcp6", port) : sockets;
     }
 
     /** Listeners come first in the table, so the connections, which may be very many, are not read. */
-    private static Optional<ListeningSocket> find(String table, int port) {
+    private static List<ListeningSocket> find(String table, int port) {
         String suffix = ":%04X".formatted(port);
         try (Stream<String> lines = Files.lines(Path.of(table), US_ASCII)) {
             return lines.skip(1)
@@ -33,9 +40,9 @@ record ListeningSocket(String inode, String uid) {
                     .takeWhile(fields -> fields[3].equals(LISTEN))
                     .filter(fields -> fields[1].endsWith(suffix) && ADDRESSES.contains(fields[1].replace(suffix, "")))
                     .map(fields -> new ListeningSocket(fields[9], fields[7]))
-                    .findFirst();
+                    .toList();
         } catch (IOException | UncheckedIOException _) {
-            return Optional.empty(); // A kernel without IPv6 has no second table.
+            return List.of(); // A kernel without IPv6 has no second table.
         }
     }
 

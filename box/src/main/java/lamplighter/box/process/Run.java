@@ -12,5 +12,8 @@ import java.util.Map;
  * @param environment all of it: a run inherits nothing
  */
 public record Run(int id, String app, int port, List<String> asUser, Map<String, String> environment) {
+    /** The variable whose value no other run has. */
+    public static final String TOKEN = "LAMPLIGHTER_STATE_TOKEN";
+
     public static final int ID_LIMIT = 1 << 24;
 }
