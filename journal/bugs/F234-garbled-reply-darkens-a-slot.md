@@ -16,4 +16,6 @@ But an old copy that came between the two reads would then be claimed, so that c
 
 **Tests.** `aVersionThatWasOnlyGarbledOnItsWayIsClaimed` and `soIsALaterOneIfItWasAStandbyThatGotTheGarbledReply` in `LostBindingTest`. `anOldCopyThatIsPutInItsPlaceIsNotClaimed` now has a garbled case too.
 
+**What is open.** `LostBindingTest.andThoughItsSecondReadWasGarbledToo` is expected to fail.
+
 **Cost.** One more read of a binding that is truly corrupt, each time that its heir looks.

@@ -8,6 +8,7 @@
 | An agent handed over, sealed itself and stayed for a slow download. With `lease=15s`, its guard took the successor's apps for leftovers, and 9 of 118 POSTs got 502. | Nothing told the guard that the lease had been given up. | The agent does, when the incarnation's apps are gone. |
 
 The tester's script passes in both cases. A call that is already under way when the successor starts its first app, or that begins within 0.25 s of that, can still hit it once.
+A driver's calls name only the app, so nothing can fence one that has begun. `open-bugs/F247-call-under-way-hits-the-successor.cjs` shows it, and is expected to fail.
 
 The successor could have killed the old guard instead, as it does its switch. But the old agent would then make the same calls, and a twin that only waits looks no different.
 

@@ -12,3 +12,4 @@ The name alone would keep a box from killing its leftovers early whenever anothe
 **Test.** `DriverIT.aTwinThatWaitsCallsNoDriverThoughItSpellsTheEndpointOtherwise`, seen to fail without the fix. The tester's script passes.
 
 **Cost.** Two boxes of one name and one driver on a machine, in different clusters, kill leftovers only once they have a lease. A twin that spells the endpoint otherwise is still missed if its driver has another path too, or the live guard is 0.4.0's.
+`open-bugs/F256-twin-with-another-driver-path-kills-apps.cjs` shows the first, and is expected to fail.

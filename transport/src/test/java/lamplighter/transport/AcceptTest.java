@@ -16,6 +16,7 @@ import lamplighter.transport.net.EventLoops;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptTest {
     private static final int CLIENTS = 50;
@@ -53,6 +54,51 @@ class AcceptTest {
             }
             group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K30-overloaded-edge-sheds-nothing.md", withExceptions = Gap.class)
+    void aBystandersNewConnectionDoesNotWaitBehindMostOfAHotApps() throws Exception {
+        var group = EventLoops.create("test", 1);
+        var clients = new ArrayList<RawClient>();
+        var busy = new CompletableFuture<Void>();
+        var begun = new AtomicInteger();
+        var ahead = new CompletableFuture<Integer>();
+        try (var relay = Relay.toBoxes(group, Chain.limits(1000, 0, Duration.ofMinutes(1)), Chain.EDGE, exchange -> {
+            if (exchange.request().headers().get("Host").equals("quiet.example")) {
+                ahead.complete(begun.get());
+            }
+            begun.incrementAndGet();
+            exchange.fail(BAD_GATEWAY, "seen");
+        })) {
+            var address = relay.listen(Chain.ANY_PORT);
+            var began = new CompletableFuture<Void>();
+            group.execute(() -> {
+                began.complete(null);
+                busy.join();
+            });
+            began.get(30, SECONDS);
+            for (int i = 0; i < 2 * CLIENTS; i++) {
+                clients.add(new RawClient(address).send(RelayTest.GET));
+            }
+            clients.add(new RawClient(address).send(RelayTest.GET.replace("shop", "quiet")));
+
+            busy.complete(null);
+
+            if (ahead.get(30, SECONDS) > CLIENTS) {
+                throw new Gap();
+            }
+        } finally {
+            busy.complete(null);
+            for (RawClient client : clients) {
+                client.close();
+            }
+            group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     @ParameterizedTest

@@ -23,6 +23,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementTest {
     @Property(tries = 100)
@@ -121,6 +122,30 @@ class PlacementTest {
         assertThat(after.members().subList(0, 8))
                 .filteredOn(member -> ShutdownQueue.mustWait(after, member))
                 .hasSize(5);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F222-heavy-boxes-stop-all-at-once.md", withExceptions = Gap.class)
+    void aLighterBoxWaitsForFullOnesThatWereStoppedJustBeforeIt() {
+        Roster roster = placed(8, 8192, number -> number <= 3 ? 3 : 1)
+                .next(joining(IntStream.rangeClosed(9, 40)
+                        .mapToObj(number -> member(number, 4, 1))
+                        .toList()));
+        Roster first =
+                place(roster.next(stating(BoxState.DRAINING, roster.members().subList(0, 2))));
+        assertThat(load(first, 1) + load(first, 2)).isZero();
+        assertThat((double) load(roster, 1) + load(roster, 2))
+                .isGreaterThan(roster.timings().spareRate());
+
+        Roster after = first.next(stating(BoxState.DRAINING, List.of(first.member(4))));
+
+        if (!ShutdownQueue.mustWait(after, after.member(4))) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     @Test

@@ -11,12 +11,14 @@ import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.ownership.Binding;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slot's object is lost while its owner runs, and has the only copy of the confirmed state. */
 class LostBindingTest extends Incident {
@@ -119,6 +121,24 @@ class LostBindingTest extends Incident {
 
     @Test
     void soIsALaterOneIfItWasAStandbyThatGotTheGarbledReply() {
+        garbleAStandbysReadsAndLaterLoseTheOwner(() -> {});
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(shopsCount()).isGreaterThan(confirmed);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F234-garbled-reply-darkens-a-slot.md", withExceptions = Gap.class)
+    void andThoughItsSecondReadWasGarbledToo() {
+        garbleAStandbysReadsAndLaterLoseTheOwner(() -> runFor(1));
+        runFor(20);
+
+        if (!(get() instanceof Answer.Served)) {
+            throw new Gap("an orphan is rebound within 60 s");
+        }
+    }
+
+    private void garbleAStandbysReadsAndLaterLoseTheOwner(Runnable afterTheFirst) {
         runFor(10);
         BoxMachine owner = owner();
         StoredObject sound = fleet.store().table().peek(Binding.key(slot));
@@ -127,6 +147,7 @@ class LostBindingTest extends Incident {
         owner.uplink().cut(seconds(5.4));
         garble();
         runUntil(() -> count(Event.SLOT_DAMAGED) > 0);
+        afterTheFirst.run();
         fleet.store().table().putBack(Binding.key(slot), sound);
         runFor(20);
         assertThat(owner()).isEqualTo(owner);
@@ -134,9 +155,6 @@ class LostBindingTest extends Incident {
 
         owner.powerOff();
         runFor(40);
-
-        assertThat(get()).isInstanceOf(Answer.Served.class);
-        assertThat(shopsCount()).isGreaterThan(confirmed);
     }
 
     @Test
