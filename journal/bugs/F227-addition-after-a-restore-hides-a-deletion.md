@@ -16,6 +16,7 @@ additions, imports, `--replace` and the edge's API. Other changes that share the
 | A collection dropped the deleted rows, after which `recover` named nothing. | It keeps the rows of a deleted app whose state it finds in any slot. |
 | With the catalog older than the slots, a new app could come to the slot of a living one of its name. | The same refusal. |
 | With the roster older too, that slot was opened with its state. | Opening it asks for `recover`. |
+| A repeat of `apps delete` said that the state was gone, as an independent test of this fix showed. | It reads the slot, and asks for `recover` (`aRepeatOfTheDeletionDoesNotSayThatSuchStateIsGone`). |
 | State that 0.4.0 leaves in another slot ([F213](F213-stray-row-misleads-0.4.0.md)) | The same refusal. |
 
 | other option | why not |

@@ -64,8 +64,23 @@ final class AppDeletion {
     CompletableFuture<Integer> run() {
         return writer.edit(List.of(app), Progress.NONE, this::begin)
                 .thenCompose(removal::carryOn)
-                .thenCompose(_ -> found.isEmpty() ? Futures.done() : settle(List.of()))
+                .thenCompose(_ -> found.isEmpty() ? Session.once(context, this::checkGone) : settle(List.of()))
                 .thenApply(_ -> removal.taken());
+    }
+
+    /** The app was deleted already, but a restore may have undone its purge. A later app of its name is none of ours. */
+    private CompletableFuture<Void> checkGone(Session session) {
+        return session.catalog(IntStream.of(PageRef.ofName(app)))
+                .thenCompose(catalog -> {
+                    List<Row> rows = catalog.ofApp(app);
+                    return new FormerState(Set.of(app))
+                            .find(session, catalog, undeleted(rows).isEmpty() ? rows : List.of(), Progress.NONE);
+                })
+                .thenAccept(left -> left.flatMap(rows -> rows.stream().min(Row.BY_KEY))
+                        .ifPresent(row -> {
+                            throw OperatorException.damage("app %s is deleted, but %s still has state under its name"
+                                    .formatted(app, Binding.key(row.slot())));
+                        }));
     }
 
     private Removal.Round begin(CatalogDraft draft) {

@@ -43,7 +43,7 @@ final class FormerState {
      * Those of the rows whose slot has state under the name of their app. Empty if the catalog has moved on for one of those
      * apps, since a rival may then have made it, and the state be its own.
      *
-     * @param born each the first row of an app that the base lacks, or has only as deleted
+     * @param born rows of apps that the base lacks, or has only as deleted
      */
     CompletableFuture<Optional<Set<Row>>> find(Session session, Catalog base, List<Row> born, Progress progress) {
         int open = session.rosters().roster().slots(); // Opening a slot refuses one that has state.

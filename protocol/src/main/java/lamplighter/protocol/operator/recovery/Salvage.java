@@ -25,6 +25,7 @@ import lamplighter.protocol.catalog.CatalogHead;
 import lamplighter.protocol.catalog.Revision;
 import lamplighter.protocol.catalog.Row;
 import lamplighter.protocol.cluster.Deadlines;
+import lamplighter.protocol.cluster.Settings;
 import lamplighter.protocol.cluster.Timings;
 import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
@@ -211,7 +212,12 @@ final class Salvage {
     /** The cap that {@code cluster set} put on the slots with a lower budget is in the catalog, which may be from before it. */
     private Revision.Totals withinBudget(Revision.Totals totals, int slots, List<String> lost) {
         int limit = totals.slotLimit();
-        if (timings.settings().budget() >= session.rosters().roster().settings().budget()) {
+        // No fleet is so small that it would have been left a higher limit than this.
+        boolean isUncapped = timings.settings().budget() < Settings.DEFAULT.budget()
+                && new Deadlines(new Timings(timings.settings(), 0), slots).mostSlots(limit) < limit;
+        if (!isUncapped
+                && timings.settings().budget()
+                        >= session.rosters().roster().settings().budget()) {
             return totals;
         }
         int most = new Deadlines(timings, slots).mostSlots(limit);

@@ -122,6 +122,13 @@ class MixedBackupTest {
     }
 
     @Test
+    void aRepeatOfTheDeletionDoesNotSayThatSuchStateIsGone() {
+        restoreTheSlotUnnoticed();
+
+        assertThatThrownBy(this::deleteShop).hasMessageContainingAll("apps/0 still has", "recover");
+    }
+
+    @Test
     void thatRefusalSparesTheOtherChangesOfItsCommit() {
         restoreTheSlotUnnoticed();
 

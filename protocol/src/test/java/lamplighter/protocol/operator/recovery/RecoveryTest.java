@@ -203,6 +203,16 @@ class RecoveryTest {
                 .isEmpty();
     }
 
+    @Test
+    void soDoesOneThatOnlyTheCatalogHasMissed() {
+        world.await(cluster.changes.raiseSlotLimit(CatalogHead.DEFAULT_SLOTS));
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(100)));
+
+        assertThat(cluster.recover().losses()).anyMatch(loss -> loss.contains("slots was lowered from 8192"));
+        cluster.settle();
+        assertThat(cluster.recover().losses()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 600})
     void butAnOlderCopyOutranksNoLaterSetting(int secondsSince) {
