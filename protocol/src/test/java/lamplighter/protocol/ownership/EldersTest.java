@@ -46,6 +46,25 @@ class EldersTest {
         assertThat(life(cluster, SHOP).isSuccessor()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlotThatARecoveryReplacesHasNoEldersOnceACollectionHasRun(boolean collected) {
+        TestCluster cluster = clusterOf(8);
+        if (collected) {
+            deleteAndCollect(cluster, BLOG);
+            cluster.add(BLOG, null);
+        }
+        int slot = life(cluster, BLOG).slot();
+        cluster.powerOff("a");
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.world.erase(Binding.key(slot));
+
+        cluster.recover();
+        cluster.startBoxes("b");
+
+        assertThat(life(cluster, BLOG).isSuccessor()).isEqualTo(collected);
+    }
+
     @Test
     void anAppThatHadNoHostnameDuringTheCollectionIsStillItself() {
         TestCluster cluster = clusterOf(2);

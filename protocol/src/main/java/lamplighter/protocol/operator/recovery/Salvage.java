@@ -98,7 +98,7 @@ final class Salvage {
                     stayAbove(Math.max(highest, catalog.version()));
                     return session.each(
                                     IntStream.range(0, slots).boxed().toList(), "Checking slots", progress, this::check)
-                            .thenCompose(_ -> replaceBroken(listing.now()))
+                            .thenCompose(_ -> replaceBroken(catalog, listing.now()))
                             .thenCompose(open -> rebuildCatalog(catalog, Math.max(open, slotsUsed), listing.now()));
                 }));
     }
@@ -154,7 +154,7 @@ final class Salvage {
     }
 
     /** Completes with the number of slots to open. One that is missing beyond those in use was never made. */
-    private CompletableFuture<Integer> replaceBroken(StoreTime now) {
+    private CompletableFuture<Integer> replaceBroken(DamagedCatalog catalog, StoreTime now) {
         List<Integer> lost = broken.entrySet().stream()
                 .filter(slot -> slot.getKey() < slotsUsed || slot.getValue().isPresent())
                 .map(Map.Entry::getKey)
@@ -163,6 +163,8 @@ final class Salvage {
             return completedFuture(slotsUsed);
         }
         int open = lost.getLast() + 1;
+        boolean afterCollection =
+                GenerationFloor.reachedAmong(catalog.rows(state)).version() > 0;
         String loss = "%d slots were missing or corrupt, starting with %s: their apps have lost their committed state"
                 .formatted(lost.size(), Binding.key(lost.getFirst()));
         return losses.add(List.of(loss))
@@ -170,12 +172,14 @@ final class Salvage {
                         List.copyOf(broken.headMap(open).keySet()),
                         "Replacing slots",
                         progress,
-                        slot -> replace(slot, now)))
+                        slot -> replace(slot, afterCollection, now)))
                 .thenApply(_ -> open);
     }
 
-    private CompletableFuture<Void> replace(int slot, StoreTime now) {
-        var binding = Binding.replacement(slot, floor, context.uniqueId(), now);
+    /** The slot's list of elders is lost with it. After a collection, any of its apps may be a deleted one's successor. */
+    private CompletableFuture<Void> replace(int slot, boolean afterCollection, StoreTime now) {
+        Binding blank = Binding.replacement(slot, floor, context.uniqueId(), now);
+        Binding binding = afterCollection ? blank.withNoElders() : blank;
         return Futures.write(
                         context,
                         binding.replacing(requireNonNull(broken.get(slot)).orElse(null)))
