@@ -1,4 +1,4 @@
-# F249: a commit that hangs keeps a sleeping app dark (open)
+# F249: a commit that hangs keeps a sleeping app dark (open; `status` now names it)
 
 **Found by** an independent test of the core, on real processes.
 
@@ -7,10 +7,12 @@
 
 **Cause.** The next run must wait until that commit is settled, and nothing settles it. Only a claim or a release that hangs makes a box give way.
 
+**Fix so far.** An app whose start has waited for a commit for half of `--hang-timeout` is named as failing (`OnDemandApp.trouble`), so `status --strict` exits 1. `evict` then moves it.
+
 **Why it stays open.** A commit in flight is shut out only by another write of that binding. This box can make none, so it would have to end itself, as in [F64](F64-release-that-cannot-land.md), with all its apps.
 It cannot tell whether any other box can write bindings. If none can, as under a wrong policy, every box with such an app would end, nobody could claim, and apps that are served from memory today would go dark.
 Calling the box unwell only slows that: a fifth of the fleet is emptied at a time. Waking the app on either state would break the promise that an earlier run's commit does not land under the next. None of these was built.
 
 **Left to try.** Let the box end itself once another has said, in its beat, that a binding's write has just landed.
 
-**Test.** `aSlotLeavesABoxWhoseCommitHangs` in `KnownGapsTest` is expected to fail.
+**Tests.** `OnDemandAppTest.anAppWhoseStartWaitsLongForACommitIsNamedAsFailing`. `aSlotLeavesABoxWhoseCommitHangs` in `KnownGapsTest` is expected to fail.

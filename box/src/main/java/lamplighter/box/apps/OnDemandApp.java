@@ -103,6 +103,9 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     private @Nullable ListenWait listenWait;
 
+    /** When a request was first given back for the last run's commit. */
+    private @Nullable LocalTick awaitsCommitSince;
+
     private OnDemandApp(Host host, Tenure tenure, String name, Runnable changed) {
         this.host = host;
         traffic = host.traffic();
@@ -159,6 +162,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
                 return;
             }
             if (state == State.ENDING ? tenure.isStuckSaving(name, SLOW_COMMIT) : tenure.isSaving(name)) {
+                awaitsCommitSince = awaitsCommitSince == null ? traffic.now() : awaitsCommitSince;
                 request.turnAway(Refusal.BUCKET_AWAY);
             } else if (state == State.ENDING) {
                 giveBackWhileSaving(request); // It may yet commit.
@@ -445,6 +449,14 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         Duration ending = traffic.now().since(endingSince);
         if (state == State.ENDING && !lapsed && ending.compareTo(host.startTimeout()) > 0) {
             return "its last run has not stopped after " + ending.toSeconds() + " s";
+        }
+        if (awaitsCommitSince != null
+                && traffic.now()
+                                .since(awaitsCommitSince)
+                                .compareTo(host.hangTimeout().dividedBy(2))
+                        > 0
+                && tenure.isSaving(name)) {
+            return "it cannot start, since the bucket has not answered its last commit; if other boxes are well, evict this one";
         }
         Duration silent = hangs == null ? null : hangs.suspectFor();
         return silent == null ? health.trouble() : "it has answered nothing for " + silent.toSeconds() + " s";

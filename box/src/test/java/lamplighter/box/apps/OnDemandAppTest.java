@@ -138,6 +138,18 @@ class OnDemandAppTest {
     }
 
     @Test
+    void anAppWhoseStartWaitsLongForACommitIsNamedAsFailing() throws Exception {
+        fixture.hangTimeout = ofSeconds(2);
+        fixture.tenure.saving = true;
+
+        assertThat(refusal(fixture.open().get("shop"))).isEqualTo("bucket-away");
+        eventually("it is reported", () -> troubles().toString().contains("its last commit"));
+
+        fixture.tenure.saving = false;
+        eventually("it is well", () -> troubles().isEmpty());
+    }
+
+    @Test
     void aRequestThatStillWaitsForAConnectionAtALapseGoesBackToItsEdge() throws Exception {
         var dialled = new CompletableFuture<Void>();
         fixture.check = _ -> dialled.complete(null);
