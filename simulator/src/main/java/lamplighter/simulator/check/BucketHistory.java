@@ -128,6 +128,8 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
                     .orElseThrow());
         } else if (key.equals(CatalogHead.KEY) && !harm.toCatalog()) {
             catalog.catchUp(writer);
+        } else if (key.equals(CatalogHead.KEY) && after != null) {
+            catalog.writtenWhileHarmed(writer);
         }
     }
 

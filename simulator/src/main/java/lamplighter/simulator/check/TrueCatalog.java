@@ -75,10 +75,24 @@ public final class TrueCatalog {
         restoredSlots = restoredSlots.or(mended::toSlot);
     }
 
-    /** State that a restore brought back goes to whoever asks for its app by name. */
     void catchUp(Uplink writer) {
+        noteNamed(writer, advance());
+    }
+
+    /** The catalog is damaged, and is read again after the recovery. By then nothing shows who asked for a row. */
+    void writtenWhileHarmed(Uplink writer) {
+        Json.decode(bodyOf(CatalogHead.KEY), CatalogHead.class)
+                .ifPresent(head -> noteNamed(
+                        writer,
+                        head.log().stream()
+                                .filter(row -> row.version() == head.version())
+                                .toList()));
+    }
+
+    /** State that a restore brought back goes to whoever asks for its app by name. */
+    private void noteNamed(Uplink writer, List<Row> written) {
         HostCommand command = fleet.operator().hostCommandOn(writer);
-        for (Row row : advance()) {
+        for (Row row : written) {
             if (command != null && command.names(row.app()) && restoredSlots.test(row.slot())) {
                 deletions.remove(row.app());
             }
