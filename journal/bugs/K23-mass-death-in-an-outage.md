@@ -33,4 +33,7 @@ With 400 survivors, their beats and close polls take over half of the bucket. Th
 
 **Left to try.** Overlap listings, since two that fail in a row hold up every seal. The form in which joins and moves overload the brown-out was not scripted.
 
+**Seen again** at seed 1075000009 of the reference size, at 1e57c13a, with one death. A rolling deploy of all 600 boxes runs under a throttle of 725 requests a second, which then eases to 1,143. Over a hundred boxes go on warden duty.
+A box that was cut off was sealed 35 s after its last beat, and left the roster a second later. One box still listed it at 44.8 s, which was 25 s after the throttle eased. Why the seal and that box's read were late was not traced.
+
 **Test.** `aFewSurvivorsSealSixHundredBoxesSoonAfterAnOutageEndsInABrownOut` in `KnownGapsTest`, expected to fail.
