@@ -36,3 +36,5 @@ An older page may bring back a hostname that was removed since; the report says 
 **Without the fix,** as an independent review ran it. With the spares unread, the copies lose about 2,500 and 5,500 hostnames. With no mark left, both tests of default apps are given one.
 
 A writer that died between its head and its spares got past this fix: see [F205](F205-interrupted-import-costs-a-backup-hostnames.md).
+
+**What is open.** The mark and 0.4.0. After a restore and `recover`, that release's `hosts add` gave out the name of an app that the backup lacked, and this release's refused. Showing it takes a build of 0.4.0, so no test does.

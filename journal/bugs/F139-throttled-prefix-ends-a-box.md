@@ -13,3 +13,5 @@
 "Any throttled write" was too wide, and only one of a binding counts now: see [F166](F166-throttled-beat-excuses-a-release.md).
 
 **Cost.** If something throttles one box's writes of bindings alone, the slot that it is handing over stays dark until that ends, or the box is evicted.
+
+**What is open.** That dark slot. `aSlotLeavesABoxWhoseReleaseAloneIsThrottled` in the simulator's `KnownGapsTest` is expected to fail.

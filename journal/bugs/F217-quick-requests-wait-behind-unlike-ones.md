@@ -11,3 +11,5 @@
 **Test.** `QuietMomentTest.longRequestsOnManyPathsHoldUpNoPathThatIsKnownToBeQuick`.
 
 **Cost.** None known. A path that is first asked for after those eight still waits.
+
+**What is open.** That wait, since the manual says that only requests like the long ones wait. `QuietMomentTest.norAQuickPathThatIsFirstAskedForAfterThem` is expected to fail.

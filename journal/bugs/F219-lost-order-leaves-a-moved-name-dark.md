@@ -15,3 +15,5 @@ The write-back does not wait for that. A box that dies between the two still lea
 **Test.** `LostBindingTest.aHostnameThatHasJustMovedThereIsServed`.
 
 **Cost.** Six reads for each write-back.
+
+**What is open.** The death between the write-back and the new order. `LostBindingTest.soItIsThoughTheOwnerDiesAsItWritesBack` is expected to fail.

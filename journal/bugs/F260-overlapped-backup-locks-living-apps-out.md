@@ -15,3 +15,5 @@ a living app is still locked out, since the other choice gives a former customer
 `soIsOneThatComesBackInAnotherSlot` that lost the rows, since that name now keeps its slot. Three new orders there have the hidden collection.
 
 **Cost.** Up to 256 tombstones for each slot, after a recovery that finds rows lost, until the next collection.
+
+**What is open.** That lock-out. `lostRowsMakeNoLivingAppAnotherThoughTheyHideSomeOtherAppsCollection` in the protocol's `KnownGapsTest` shows it for a hidden collection, and is expected to fail.

@@ -13,12 +13,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What requests meet while their slot is handed over, or their app restarted. */
 @Timeout(60)
@@ -253,6 +255,41 @@ class QuietMomentTest {
         Thread.sleep(1500);
 
         assertThat(fixture.get("chat").get(20, SECONDS).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F217-quick-requests-wait-behind-unlike-ones.md", withExceptions = Gap.class)
+    void norAQuickPathThatIsFirstAskedForAfterThem() throws Exception {
+        var _ = fixture.open().send("GET", "chat", "/poll");
+        assertThat(fixture.nextOpen()).isNotNull();
+        var _ = awaitQuiet(true);
+        letOpenRequestsProveLong();
+        for (char page = 'a'; page <= 'h'; page++) {
+            var _ = fixture.send("GET", "chat", "/poll/" + page);
+            assertThat(fixture.nextOpen()).isNotNull();
+        }
+        letOpenRequestsProveLong();
+
+        try {
+            assertThat(fixture.get("chat").get(3, SECONDS).statusCode()).isEqualTo(200);
+        } catch (TimeoutException held) {
+            throw new Gap("only requests like the long ones wait");
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+
+        Gap(String promise) {
+            super(promise);
+        }
+    }
+
+    /** On the box's own thread, so that its earlier timers have run, however busy the machine is. */
+    private void letOpenRequestsProveLong() {
+        var passed = new CompletableFuture<Void>();
+        fixture.traffic.execute(() -> fixture.traffic.after(ofSeconds(1), () -> passed.complete(null)));
+        passed.join();
     }
 
     @Test

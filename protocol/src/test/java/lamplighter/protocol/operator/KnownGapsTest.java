@@ -15,6 +15,7 @@ import lamplighter.protocol.membership.Beat;
 import lamplighter.protocol.operator.fleet.FormatUpgrade;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.protocol.ownership.AppLife;
 import lamplighter.protocol.ownership.Binding;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -85,6 +86,29 @@ class KnownGapsTest {
         world.runFor(Duration.ofSeconds(25));
 
         Gap.unless(added.isDone());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F260-overlapped-backup-locks-living-apps-out.md", withExceptions = Gap.class)
+    void lostRowsMakeNoLivingAppAnotherThoughTheyHideSomeOtherAppsCollection() {
+        cluster.add("other.example", null);
+        cluster.add("shop.example", null);
+        cluster.startBoxes("a");
+        world.await(cluster.changes.deleteApp("other.example"));
+        world.await(cluster.changes.collect(0, Progress.NONE));
+        cluster.add("other.example", "other.example");
+        cluster.commit("other.example", "the successor's");
+        cluster.settle();
+        AppLife before = cluster.serving("shop.example").lifeOf("shop.example");
+        world.keys("catalog/").forEach(world::erase);
+        cluster.recover();
+
+        cluster.add("shop.example", "shop.example");
+        cluster.settle();
+
+        AppLife after = cluster.serving("shop.example").lifeOf("shop.example");
+        assertThat(after.slot()).isNotEqualTo(before.slot());
+        Gap.unless(after.continues(before.mark()));
     }
 
     @Test

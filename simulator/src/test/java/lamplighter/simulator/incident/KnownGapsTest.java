@@ -248,6 +248,18 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/F139-throttled-prefix-ends-a-box.md", withExceptions = Gap.class)
+    void aSlotLeavesABoxWhoseReleaseAloneIsThrottled() {
+        open(3, 1);
+        BoxMachine stuck = owner();
+        stuck.uplink().throttle("put apps/", FOR_GOOD);
+        fleet.operator().drain(stuck.name());
+        runUntil(() -> !serves(stuck));
+
+        demand(within(120, () -> fleet.boxes().stream().anyMatch(this::serves)), "some box serves it again");
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bugs/F250-fast-date-leaves-a-riders-orphans-dark.md", withExceptions = Gap.class)
     void aRidingBoxIsReplacedBehindABalancerWhoseClockIsFast() {
         open(6, 3, 1, RIDING);

@@ -76,7 +76,17 @@ class LostBindingTest extends Incident {
     }
 
     @Test
-    void statusNamesSuchAHostnameIfTheOwnerDiesAsItWritesBack() {
+    @ExpectedToFail(value = "journal/bugs/F219-lost-order-leaves-a-moved-name-dark.md", withExceptions = Gap.class)
+    void soItIsThoughTheOwnerDiesAsItWritesBack() {
+        moveAHostnameThereAndLoseTheOwnerAsItWritesBack();
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        if (shop().generation() <= history.catalog().row("moved.example").floor()) {
+            throw new Gap("an orphaned hostname is served within 60 s");
+        }
+    }
+
+    private void moveAHostnameThereAndLoseTheOwnerAsItWritesBack() {
         complete(fleet.operator().add(List.of(new Assignment("moved.example", "later")), false));
         runFor(10);
         BoxMachine owner = owner();
@@ -88,6 +98,11 @@ class LostBindingTest extends Incident {
         runUntil(() -> count(Event.SLOT_RESTORED) > 0);
         owner.powerOff();
         runFor(120);
+    }
+
+    @Test
+    void statusNamesSuchAHostnameIfTheOwnerDiesAsItWritesBack() {
+        moveAHostnameThereAndLoseTheOwnerAsItWritesBack();
         assertThat(shop().generation())
                 .isLessThanOrEqualTo(history.catalog().row("moved.example").floor());
 
