@@ -24,3 +24,8 @@ An app that has been tried on other boxes is dated on the last: an earlier date 
 `OnDemandAppTest.aFailingAppIsDatedFromTheFirstRequestThatItDidNotAnswer`. A restarted owner has none.
 
 **Cost.** No request more, and no byte in a sound box's beat. The head grows by up to 1.5 kB once hostnames have been moved.
+
+## A date of 1953
+
+An independent test of this fix got `Dark since 1953-12-13` in two ways: an app crashed twice during a slow download, or was restarted while a request waited for room. An answer or a restart cleared the date though its cause
+stayed, and the fallback was the time of a stop that had never been. The date is now cleared only once there is no trouble and no request waits. `OnDemandAppTest.aRestartLeavesTheDateOfARequestThatStillWaitsForRoom` fails without that.

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -300,8 +301,8 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public void answering() {
-        unansweredSince = null;
         health.answered();
+        reviseUnanswered();
         if (hangs != null) {
             hangs.clear();
         }
@@ -351,11 +352,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             host.metrics().crashed();
             LOG.log(WARNING, "app " + name + " failed: " + cause + "; no new start for " + pause.toMillis() + " ms");
         }
-        if (health.trouble() == null) {
-            unansweredSince = null;
-        } else {
-            noteUnanswered();
-        }
+        reviseUnanswered();
         host.starts().gone(this);
         List.copyOf(whenGone).forEach(Runnable::run);
         whenGone.clear();
@@ -387,7 +384,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
     public void restart(Runnable done) {
         Runnable afresh = () -> {
             health.forgetFailures();
-            unansweredSince = null;
+            reviseUnanswered();
             done.run();
         };
         if (state == State.ASLEEP) {
@@ -464,7 +461,22 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
 
     @Override
     public Duration failingFor() {
-        return traffic.now().since(unansweredSince == null ? endingSince : unansweredSince);
+        if (unansweredSince != null) {
+            return traffic.now().since(unansweredSince);
+        }
+        if (state == State.ENDING) {
+            return traffic.now().since(endingSince);
+        }
+        return requireNonNullElse(hangs == null ? null : hangs.suspectFor(), Duration.ZERO);
+    }
+
+    /** The date stays for as long as its cause does. */
+    private void reviseUnanswered() {
+        if (health.trouble() == null && waiting.isEmpty()) {
+            unansweredSince = null;
+        } else {
+            noteUnanswered();
+        }
     }
 
     private void noteUnanswered() {

@@ -283,6 +283,23 @@ class OnDemandAppTest {
     }
 
     @Test
+    void aRestartLeavesTheDateOfARequestThatStillWaitsForRoom() throws Exception {
+        fixture.maxAwake = 1;
+        var _ = fixture.open().send("GET", "busy", "/poll");
+        fixture.nextOpen();
+        var request = fixture.get("shop");
+        assertStillWaiting(request, ofSeconds(1));
+
+        fixture.apps.restart(fixture.tenure, "shop", () -> {});
+
+        assertThat(refusal(request)).isEqualTo("overloaded");
+        assertThat(fixture.apps.load())
+                .filteredOn(load -> load.trouble() != null)
+                .singleElement()
+                .satisfies(load -> assertThat(load.troubleMillis()).isLessThan(600_000L));
+    }
+
+    @Test
     void aHungAppIsReportedAndThenReplacedOnceARequestHasBeenGivenUp() throws Exception {
         fixture.hangTimeout = ofSeconds(1);
         fixture.open().get("shop").get();
