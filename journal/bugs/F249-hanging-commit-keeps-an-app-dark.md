@@ -16,3 +16,6 @@ Calling the box unwell only slows that: a fifth of the fleet is emptied at a tim
 **Left to try.** Let the box end itself once another has said, in its beat, that a binding's write has just landed.
 
 **Tests.** `OnDemandAppTest.anAppWhoseStartWaitsLongForACommitIsNamedAsFailing`. `aSlotLeavesABoxWhoseCommitHangs` in `KnownGapsTest` is expected to fail.
+
+**A mistake in reporting it.** The box names such an app as failing. The first form never forgot the wait, so any later commit of an app that answered was reported too, as an independent review showed. A start now ends the wait,
+and `--hang-timeout 0s` turns the report off. `OnDemandAppTest.anAppWhoseStartWaitsLongForACommitIsNamedAsFailing` fails without the first of those.

@@ -200,6 +200,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
         hasListened = false;
         held = false;
         health.launched();
+        awaitsCommitSince = null;
         awaitListening();
         setAwake(true);
         return true;
@@ -448,6 +449,7 @@ public final class OnDemandApp implements App, Runner.Listener, StartQueue.Candi
             return "its last run has not stopped after " + ending.toSeconds() + " s";
         }
         if (awaitsCommitSince != null
+                && host.hangTimeout().isPositive()
                 && traffic.now()
                                 .since(awaitsCommitSince)
                                 .compareTo(host.hangTimeout().dividedBy(2))

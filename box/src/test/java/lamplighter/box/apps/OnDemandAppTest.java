@@ -147,6 +147,11 @@ class OnDemandAppTest {
 
         fixture.tenure.saving = false;
         eventually("it is well", () -> troubles().isEmpty());
+
+        assertThat(fixture.get("shop").get().statusCode()).isEqualTo(200);
+        fixture.tenure.saving = true;
+        Thread.sleep(2500); // Several surveys.
+        assertThat(troubles()).as("a later commit of the app, which answers").isEmpty();
     }
 
     @Test
