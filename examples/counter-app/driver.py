@@ -42,7 +42,7 @@ def mark_of(pid: int) -> int:
     try:
         return resource.prlimit(pid, RLIMIT_LOCKS)[1]
     except PermissionError:  # Another user's, which only root could signal.
-        limit = b"" if os.getuid() else read(pid, "limits").partition(b"Max file locks")[2][:50].split()[1]
+        limit = b"" if os.getuid() else read(pid, "limits").partition(b"Max file locks")[2].split()[1]
         return int(limit) if limit.isdigit() else -1
 
 

@@ -367,6 +367,28 @@ class DriverIT {
         assertThat(Probe.isAlive(worker)).isFalse();
     }
 
+    /** Without CAP_SYS_RESOURCE, the example driver must read such a worker's mark from /proc. */
+    @Test
+    void soIsAWorkerThatHasBecomeAnotherUser() throws IOException {
+        assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can change user");
+        Path app = Files.writeString(dir.resolve("app"), """
+                #!/bin/sh
+                setsid setpriv --reuid=65534 --regid=65534 --clear-groups sleep 600 &
+                echo $! >worker
+                until [ "$(stat -c %u /proc/$!)" = 65534 ]; do sleep 0.1; done
+                exec ./counter.py
+                """);
+        Files.setPosixFilePermissions(app, PosixFilePermissions.fromString("rwx------"));
+        Daemon box = startBox("DRIVER_PROGRAM='" + app + "'");
+        edge.served("shop.test");
+        long worker = Long.parseLong(Files.readString(dir.resolve("worker")).strip());
+        assertThat(Probe.isAlive(worker)).isTrue();
+
+        assertThat(box.terminate()).isZero();
+
+        assertThat(Probe.isAlive(worker)).isFalse();
+    }
+
     @Test
     void aBoxWhoseDriverCannotListSaysThatItIsUnwell() throws IOException {
         Daemon box = startBox("[ -e broken ] && exit 1");
