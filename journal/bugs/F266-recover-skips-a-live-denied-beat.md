@@ -8,6 +8,8 @@
 
 **Fix.** A beat that the second pass lists and cannot read must have been barred, or have had the same tag at the first. In that case it has stood for longer than any lease. Otherwise `recover` refuses, and the fleet stays halted. That takes no clock of the store's.
 
-**Test.** `DamageTest.aRecoveryDoesNotPassOverADeniedBeatThatIsBeingRenewed`.
+**The first fix was incomplete**, as a second review showed in the simulator. A box counted as barred once its bar was sent. If the bar lost to a renewal and the next read got a false 404, the box escaped the rule. Now any read that finds nothing makes the beat unread, and not barred by that pass.
+
+**Tests.** In `DamageTest`: `aRecoveryDoesNotPassOverADeniedBeatThatIsBeingRenewed` and `aRecoveryDoesNotCountABarThatLostToARenewalOfABeatThatIsThenDenied`.
 
 **Cost.** If a beat is deleted between the second listing and its read, `recover` must be run again.

@@ -47,13 +47,20 @@ public record Beats(Session session) {
      * is given nothing if the beat is corrupt, and is not called if there is none.
      */
     public CompletableFuture<Void> amend(String box, Function<Optional<Beat>, Optional<Beat>> change) {
-        return rewrite(box, found -> change.apply(Beat.decode(box, found.body())));
+        return amend(box, () -> {}, change);
+    }
+
+    /** @param missing is run if a read finds no beat. That may follow a change, which then may not have landed. */
+    public CompletableFuture<Void> amend(
+            String box, Runnable missing, Function<Optional<Beat>, Optional<Beat>> change) {
+        return rewrite(box, missing, found -> change.apply(Beat.decode(box, found.body())));
     }
 
     /** Bars the beats of that incarnation, unless it has ended. */
     public CompletableFuture<Void> evict(String box, String incarnation, String cause) {
         return rewrite(
                 box,
+                () -> {},
                 found -> Beat.decode(box, found.body())
                         .filter(beat ->
                                 beat.verdict() == null && beat.incarnation().equals(incarnation))
@@ -63,12 +70,14 @@ public record Beats(Session session) {
                                 new Beat.Version(found.tag().value(), found.modified()))));
     }
 
-    private CompletableFuture<Void> rewrite(String box, Function<GetResult.Found, Optional<Beat>> change) {
-        return Futures.amend(
-                session.context(),
-                Beat.key(box),
-                found -> found == null
-                        ? Optional.empty()
-                        : change.apply(found).map(beat -> beat.replacing(found.tag())));
+    private CompletableFuture<Void> rewrite(
+            String box, Runnable missing, Function<GetResult.Found, Optional<Beat>> change) {
+        return Futures.amend(session.context(), Beat.key(box), found -> {
+            if (found == null) {
+                missing.run();
+                return Optional.empty();
+            }
+            return change.apply(found).map(beat -> beat.replacing(found.tag()));
+        });
     }
 }

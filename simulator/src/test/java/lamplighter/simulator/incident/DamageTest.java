@@ -36,6 +36,28 @@ class DamageTest extends Incident {
     }
 
     @Test
+    void aRecoveryDoesNotCountABarThatLostToARenewalOfABeatThatIsThenDenied() {
+        open(3, 0);
+        BoxMachine box = owner();
+        fleet.store().table().setDateAhead(seconds(130));
+        runFor(10);
+        box.uplink().delayRequests("get roster", FOR_GOOD, seconds(60));
+
+        // The beat is read at once. It is renewed, and then denied, while the bar is on its way.
+        fleet.operator()
+                .recover(command ->
+                        command.uplink().delayRequests("put " + Beat.key(box.name()), seconds(4), seconds(10)));
+        runFor(3);
+        fleet.store().hide(Beat.key(box.name()), seconds(60));
+        runFor(52);
+        assertThat(lifeOf(box).lastBeat().verdict()).as("the bar lost").isNull();
+        assertThat(history.roster().floor()).isZero();
+
+        runUntil(() -> !fleet.operator().isRecovering());
+        runUntil(() -> fleet.boxes().stream().anyMatch(this::serves));
+    }
+
+    @Test
     void aBeatThatTheStoreDeniesAndListsAsOldDoesNotHoldUpARecovery() {
         open(3, 1);
         BoxMachine box = owner();

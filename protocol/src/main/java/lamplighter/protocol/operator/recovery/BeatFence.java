@@ -82,16 +82,21 @@ final class BeatFence {
                 .thenCompose(foreign -> Futures.list(context, Beat.PREFIX)
                         .thenCompose(listing -> session.each(listing.entries(), "Barring beats", progress, entry -> {
                             String box = entry.key().substring(Beat.PREFIX.length());
-                            unread.put(box, entry.tag());
-                            return new Beats(session).amend(box, stored -> {
-                                unread.remove(box);
-                                return stored.or(() -> foreign.contains(box) ? Optional.empty() : standIn(box))
-                                        .filter(beat -> !beat.isSealed() && which.test(beat))
-                                        .map(beat -> {
-                                            found.put(box, beat.incarnation());
-                                            return beat.evicted(context.uniqueId(), Halt.CAUSE);
-                                        });
-                            });
+                            Runnable missing = () -> {
+                                found.remove(box); // Its bar may have lost to a renewal.
+                                unread.put(box, entry.tag());
+                            };
+                            return new Beats(session)
+                                    .amend(
+                                            box,
+                                            missing,
+                                            stored -> stored.or(() ->
+                                                            foreign.contains(box) ? Optional.empty() : standIn(box))
+                                                    .filter(beat -> !beat.isSealed() && which.test(beat))
+                                                    .map(beat -> {
+                                                        found.put(box, beat.incarnation());
+                                                        return beat.evicted(context.uniqueId(), Halt.CAUSE);
+                                                    }));
                         })))
                 .thenApply(_ -> {
                     if (again) {
