@@ -8,4 +8,6 @@
 
 **Change.** It applies the same rule to the rows that a command writes meanwhile (`TrueCatalog`). The product is unchanged.
 
+**A wrong step.** Naming an app made the checker forget its deletion, so it also accepted any later purge of that app. A review found that. The deletion is now kept, and naming excuses only the inherited state.
+
 **Test.** That seed passes with the change, at that commit. There is no scripted incident.

@@ -145,6 +145,7 @@ final class CommitsKept extends Checker {
         if (route.catalog() > deletion.version()
                 && count > 0
                 && count < deletion.count()
+                && !history.catalog().wasNamed(route.app())
                 && !isDeceived(agent)
                 && !history.harm().toSlot(route.slot())) {
             throw broken(route.app() + " was deleted and added again, and inherits the old state");

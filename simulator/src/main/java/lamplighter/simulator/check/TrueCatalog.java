@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public final class TrueCatalog {
     private final Map<String, Row> rows = new HashMap<>();
     private final Map<String, Deletion> deletions = new HashMap<>();
     private final Set<Row> deletedRows = new TreeSet<>(Row.BY_KEY);
+    private final Set<String> named = new HashSet<>();
     private IntPredicate restoredSlots = _ -> false;
     private long version;
 
@@ -51,6 +53,11 @@ public final class TrueCatalog {
     /** The last time that the app's deletion was completed. */
     Deletion deletionOf(String app) {
         return deletions.getOrDefault(app, new Deletion(Long.MAX_VALUE, Long.MAX_VALUE));
+    }
+
+    /** Whether an operator has asked for the app in a restored slot since its last deletion. */
+    boolean wasNamed(String app) {
+        return named.contains(app);
     }
 
     /** A deletion stands if the head that is left is no older. */
@@ -94,7 +101,7 @@ public final class TrueCatalog {
         HostCommand command = fleet.operator().hostCommandOn(writer);
         for (Row row : written) {
             if (command != null && command.names(row.app()) && restoredSlots.test(row.slot())) {
-                deletions.remove(row.app());
+                named.add(row.app());
             }
         }
     }
@@ -131,6 +138,7 @@ public final class TrueCatalog {
     /** @param nameIsReused a recovery marks the rows that an interrupted deletion left, which deletes nothing of the name's next app */
     private void takeIn(Row row, boolean nameIsReused) {
         if (row.version() > version && becomesDeleted(row) && !nameIsReused) {
+            named.remove(row.app());
             deletions.put(row.app(), new Deletion(row.version(), fleet.nextCount()));
         }
         Row known = rows.get(row.hostname());
