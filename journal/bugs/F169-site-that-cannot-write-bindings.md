@@ -37,7 +37,7 @@ With 100 deaths it takes 44 to 53 s. Without the first step, the other two misse
 | An unreachable owner whose release came late stood in for its own slots, and took them back from an unwell heir. | The heir's 5 s count from when a stand-in sees the slot unowned. An owner stands in only after its release. |
 | Two boxes with a failing health command barred their pool from standing by, so a dead box's slots piled on a small pool and bystanders were moved. | Only probation counts, only for the slots of heirs on probation, and only if the other pools have a third of the able boxes. |
 | A box that joined after a slot came to lack a standby never tried it. | It looks at all such slots when it joins. |
-| In [K20](K20-third-of-3000-boxes.md)'s case, 150 boxes whose retries waited for their turns went on probation, and the last orphan waited about 90 s. | Under a throttle, four copies of the write must have gone unanswered. `ProbationTest.aClaimThatOnlyWaitsForItsTurnUnderAThrottleEarnsNoProbation` has it at a tenth of the size: in six draws, 4 to 12 of 200 boxes went on probation without the fix, and at most one with it. |
+| In [K20](K20-third-of-3000-boxes.md)'s case, 150 boxes whose retries waited for their turns went on probation, and the last orphan waited about 90 s. | Under a throttle, four copies of the write must have gone unanswered. `ProbationTest.aClaimThatOnlyWaitsForItsTurnUnderAThrottleEarnsNoProbation` has it at a tenth of the size: in six draws, 4 to 12 of 200 boxes went on probation without the fix, and at most one with it. The test allows two. The one that was examined was not writing yet, had been calling for over 8.8 s, and did not count itself as throttled, so the fix does not cover it. |
 
 **Tests.** In `UnwritableBindingsTest`: `orphansAreReboundThoughASiteCannotWriteBindings`, `aSiteIsReplacedWhileAnotherCannotWriteBindings`, `theOneBoxThatCanWriteBindingsTakesTheOrphansThoughItIsUnwell` and
 `anOrphanIsTakenAgainWhenTheBoxThatStoodInDies`.

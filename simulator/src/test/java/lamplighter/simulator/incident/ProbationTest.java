@@ -128,7 +128,9 @@ class ProbationTest extends Incident {
         }
 
         assertThat(count(Event.CLAIMED)).as("orphans were being claimed").isGreaterThan(819);
-        assertThat(blamed).as("only the odd box whose copies do all fail").hasSizeLessThan(3);
+        assertThat(blamed)
+                .as("only the odd box that has not begun to write, and does not count itself as throttled")
+                .hasSizeLessThan(3);
     }
 
     private void starveUntilSealed(BoxMachine box) {
