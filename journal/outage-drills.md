@@ -17,7 +17,7 @@ Does an outage seal a healthy box, or move a slot, when every box is a process w
 - Nine failures in ten or more are 503 `overloaded`, in all runs but the last, which has 88%. A 26 s outage at 2,000 requests a second is more than the edges may hold, and longer than they hold any.
 - **0.5.0 did worse after the 15 s outage:** about a second slower at the median, and two runs failed reads where the target is none. The last run also gave 151 `box-silent`. Neither was traced, since the logs were not kept.
 - Hundreds of reads wait in the 5 s outage with either release, where earlier runs had 2 to 27. That was not traced either.
-- The 70 s outage of `bucket-outages` was not run.
+- The 70 s outage of `bucket-outages` is [below](#outages-of-12-s-and-70-s).
 
 ## The 15 s outage again, after silent deaths
 
@@ -37,3 +37,20 @@ at 70 s. No run broke a promise, sealed a healthy box, moved a slot without caus
 - The 100 more gets a second are the owners' checks of their bindings ([K15](bugs/K15-owner-discards-the-only-copy.md)). Puts and lists are the same.
 - The first three runs shared their host, so 0.4.0's slower writes there are no gain of 0.5.0's.
 - 112 of the last run's failures came within two seconds, so they are probably one hot hostname's.
+
+## Outages of 12 s and 70 s
+
+`scenarios/bucket-outages.json` kills the store for 12 s, and then for 70 s. The releases ran in turn, with 600 boxes on the same kind of machine and `--seed fresh`. 0.5.0 is edf9ee5.
+The first run of 0.4.0 hit a limit of 330 s and left no figures. None of the other five broke a promise, sealed a box, moved a slot or failed a read in the first outage.
+
+| release | seed | failed of 360,000 | 12 s: reads that waited; all served again, s | 70 s: reads failed | bucket requests, median second | saturated, s |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 560344802 | 100,789 | 18,755; 4.96 | 98,493 | 665 | 4 |
+| 0.4.0 | 519529428 | 100,687 | 18,337; 4.09 | 98,422 | 566 | 4 |
+| 0.5.0 | 976177615 | 100,265 | 20,065; 5.41 | 98,055 | 680 | 3 |
+| 0.4.0 | 101908265 | 100,629 | 17,974; 4.79 | 98,344 | 587 | 2 |
+| 0.5.0 | 728873056 | 100,892 | 25,244; 6.50 | 98,587 | 683 | 1 |
+
+- **After the first outage, every run of 0.5.0 was slower to serve again than either of 0.4.0,** and more reads waited.
+- A whole run used 5,944, 6,130 and 6,215 CPU-seconds with 0.5.0, against 5,566 and 5,575.
+- The time to serve again after the second outage was not captured.

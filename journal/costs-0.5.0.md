@@ -1,0 +1,40 @@
+# What 0.5.0 costs
+
+The releases ran in turn on a 32-core AMD EPYC VM that ran nothing else, though its host had other tenants. 0.4.0 is 232dafc, and 0.5.0 is 63c89f0.
+Each run is `scenarios/crashes-then-site.json` with a `duration_s` of 75 and other events: from 5 s on, 20 random boxes lose power within 20 s, and at 45 s so do pool `cloud-a` and its edge.
+The command was `bin/lamplighter drill FILE --seed fresh --out DIR`. Every one of the 600 boxes was a process.
+
+Three runs of each were planned, and two of each finished. None of the four broke a promise or sealed a healthy box. Times are in seconds.
+
+| release | seed | deaths: dark p50 / p99 / max; all rebound | site: the same | write p50 | bucket requests, median second | failed of 150,000 | bystanders' failures | saturated | cores waited for the host |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 551890467 | 7.24 / 7.93 / 11.17; 11.01 | 7.72 / 8.62 / 9.17; 8.80 | 0.070 | 620 | 672 | 0 | 0 | 72 |
+| 0.5.0 | 949264613 | 6.78 / 7.68 / 7.76; 7.62 | 8.09 / 8.95 / 9.15; 9.11 | 0.073 | 761 | 497 | 0 | 0 | 74 |
+| 0.4.0 | 332106102 | 7.01 / 7.69 / 7.84; 7.64 | 8.14 / 8.77 / 9.27; 9.66 | 0.074 | 627 | 664 | 0 | 0 | 131 |
+| 0.5.0 | 925312935 | 7.29 / **13.79** / 14.28; 11.31 | **No probe succeeded**; **46.24** | **0.694** | 871 | **61,575** | **32,549** | 2 | 1,977 |
+| 0.4.0 | not captured | Killed at a limit of 300 s. Its last line of progress was at 25 s of the scenario. | | | | | | | 3,383 |
+| 0.5.0 | | Not started: the machine's time was used up. | | | | | | | |
+
+- **The second run of 0.5.0 was far worse than any other.** None of the site's 3,670 samples came back before the run ended, 30 s after the fault. Its cores waited for the host 15 to 27 times as long as in the
+  runs before it, and the mean load was 0.73 against 0.41 to 0.45. The next run, of 0.4.0, waited longer still and did not finish. So a starved machine is the likely cause. It was not traced, since the logs were not kept,
+  and these runs do not show whether 0.4.0 would have done better on the same share of the CPU.
+- `saturated_s` was only 2 in that run, so it does not show that a host is starving the machine.
+- The one undisturbed run of 0.5.0 is within 0.2 s of 0.4.0's range in every dark time, and makes about 140 more bucket requests a second. One run cannot show a small difference.
+- The waits for the host cover each drill and the attempt below.
+
+## The edge's speed was not measured again
+
+After each drill, `PROXIES=edge ROUNDS=3 SECONDS_EACH=4 WARM_UP=10 bench/proxy/run 40000 WORKLOAD` ran for `small`, `upload` and `download` side by side, with `PORT` at 24000, 25000 and 26000.
+All twelve, of both releases, were still starting at their limit of 110 s, and gave no figure. The script puts its boxes' admin ports at `PORT` + 1000 and up, which were the ports of the next
+workload's store and edge. Runs side by side need ports 2,000 apart. [Performance](../docs/performance.md#050-against-040) keeps the figures of 683612d.
+
+## Earlier figures
+
+Three runs of the unchanged `crashes-then-site` for each release, in turn, with fresh seeds, on the same kind of machine, with 0.5.0 at 3d613eb. No promise was broken.
+
+| | 0.5.0 | 0.4.0 |
+|---|---|---|
+| A third of the boxes die: all rebound | 8.81, 9.05, 9.06 | 8.97, 9.01, 9.02 |
+| Their dark p99 | 8.76, 8.77, 8.87 | 8.75, 8.95, 9.01 |
+
+In [the runs at d438075](outage-drills.md#the-15-s-outage-again-after-silent-deaths), the median second had 732, 739 and 765 bucket requests with 0.5.0, and 642, 684 and 636 with 0.4.0.
