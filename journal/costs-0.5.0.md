@@ -19,7 +19,7 @@ Three runs of each were planned, and two of each finished. None of the four brok
   runs before it, and the mean load was 0.73 against 0.41 to 0.45. The next run, of 0.4.0, waited longer still and did not finish. So a starved machine is the likely cause. It was not traced, since the logs were not kept,
   and these runs do not show whether 0.4.0 would have done better on the same share of the CPU.
 - `saturated_s` was only 2 in that run, so it does not show that a host is starving the machine.
-- The one undisturbed run of 0.5.0 is within 0.2 s of 0.4.0's range in every dark time, and makes about 140 more bucket requests a second. One run cannot show a small difference.
+- The one undisturbed run of 0.5.0 is at most 0.2 s above 0.4.0's range in any dark time, and makes about 140 more bucket requests a second. One run cannot show a small difference.
 - The waits for the host cover each drill and the attempt below.
 
 ## The edge's speed was not measured again
