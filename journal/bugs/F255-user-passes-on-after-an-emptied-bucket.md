@@ -17,7 +17,7 @@ A machine with a record in this cluster goes by that, as before. With a record f
 | A filter of the forgotten names | Every slot would need all of it, or each first start would wait for the bucket. |
 
 **Tests.** `EldersTest`: five of its six cases fail when the list is ignored, and the sixth checks that a living app is not locked out. In `AppIdsTest`, `soIsOneInANewClusterWhoseSlotHasForgottenDeletions` and `aSuccessorKeepsItsIdInANewClusterIfItsSlotHasSurvived`
-fail without the fix. The tester's script passes, and so does the one that showed F161's second case.
+fail without the fix. The tester's script passes. `AppUsersIT.andThoughAnotherMachineCarriedOutTheDeletion` runs F161's second case on two machines, and fails when the list is ignored.
 
 **Cost.** A new field in bindings, which 0.4.0 skips and drops. From the first collection of a deleted app, each write of a binding carries its elders' names: about five at 40,000 apps. That collection reads and writes each slot once more, and every collection reads
 the catalog once more. A slot that is opened after a collection is read before its first claim. None of this was timed. An app that is imported into a new cluster during or after a collection there gets a new user.

@@ -153,6 +153,23 @@ class AppUsersIT {
     }
 
     @Test
+    void andThoughAnotherMachineCarriedOutTheDeletion() {
+        Daemon box = cluster.box("a", probe.boxFlags("--app-user-dir=" + dir.resolve("as-before-an-upgrade")));
+        int first = userOf(APPS.getFirst());
+        assertThat(box.terminate()).isZero();
+        Daemon other = cluster.box("b", probe.boxFlags("--app-user-dir=" + dir.resolve("another-machine")));
+        cluster.awaitSettled(1);
+
+        cluster.ok("apps", "delete", APPS.getFirst());
+        cluster.ok("hosts", "collect");
+        cluster.ok("hosts", "add", APPS.getFirst());
+        assertThat(other.terminate()).isZero();
+        cluster.box("a", probe.boxFlags("--app-user-dir=" + dir.resolve("users")));
+
+        assertThat(userOf(APPS.getFirst())).isNotEqualTo(first);
+    }
+
+    @Test
     void aBoxThatOtherMachinesMayReachDoesNotRunAppsAsRootUnlessAsked() throws IOException {
         Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
 
