@@ -15,6 +15,7 @@ import lamplighter.box.process.Listeners;
 import lamplighter.box.process.Run;
 import lamplighter.box.process.Runner;
 import lamplighter.box.process.RunnerSettings;
+import lamplighter.box.process.VouchedPort;
 import lamplighter.node.BootClock;
 import lamplighter.protocol.ownership.Tenure;
 import lamplighter.protocol.time.LocalTick;
@@ -93,7 +94,9 @@ public final class GuardedLauncher implements Launcher {
      */
     @Override
     public Upstream.@Nullable Check checkFor(int run, String address) {
-        return address.endsWith(":" + portsByRun.get(run)) ? null : verdict -> guard.confirm(run, verdict);
+        return VouchedPort.isAt(portsByRun.getOrDefault(run, 0), address)
+                ? null
+                : verdict -> guard.confirm(run, verdict);
     }
 
     @Override

@@ -95,7 +95,7 @@ final class DriverRunner implements Runner {
 
     private void started(Run run, String address) {
         lastResort.hasStarted(run.app());
-        if (VouchedPort.isAt(run, address)) {
+        if (VouchedPort.isAt(run.port(), address)) {
             ports.put(run.id(), new VouchedPort(run, scheduler));
         }
         listener.started(run.id(), address);

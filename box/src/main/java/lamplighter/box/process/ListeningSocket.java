@@ -46,6 +46,11 @@ record ListeningSocket(String inode, String uid) {
         }
     }
 
+    /** As {@link #mayBeHeldBy(int)}, but no user matches, so a process that hides its descriptors does not count. */
+    boolean isSeenHeldBy(int pid) {
+        return new ListeningSocket(inode, "nobody's").mayBeHeldBy(pid);
+    }
+
     /** A process whose main thread has ended shows its descriptors only under its other threads. */
     boolean mayBeHeldBy(int pid) {
         Path process = Path.of("/proc", Integer.toString(pid));

@@ -75,7 +75,7 @@ class DriversPortTest {
 
         first.close();
         assertThat(isConfirmed()).isFalse();
-        listen();
+        listenInAnotherProcess("none");
 
         assertThat(isConfirmed()).isFalse();
     }
@@ -104,17 +104,40 @@ class DriversPortTest {
 
     @ParameterizedTest
     @CsvSource({"own, true", "own-not, false"})
-    void aNewSocketPassesOnlyIfItsHolderHasTheRunsToken(String token, boolean passes) throws Exception {
+    void anotherProcessPassesOnlyIfItHasTheRunsToken(String token, boolean passes) throws Exception {
         start("127.0.0.1");
+        assertThat(isConfirmed()).isTrue();
         first.close();
 
+        listenInAnotherProcess(token);
+
+        assertThat(isConfirmed()).isEqualTo(passes);
+    }
+
+    /** This process has no token, like a proxy that many apps share. */
+    @Test
+    void whoeverHeldThePortAtTheStartMayReopenIt() throws Exception {
+        start("127.0.0.1");
+        assertThat(isConfirmed()).isTrue();
+
+        ServerSocket socket = first;
+        for (int reload = 0; reload < 3; reload++) {
+            socket.close();
+            socket = listen();
+            assertThat(isConfirmed()).isTrue();
+        }
+
+        socket.close();
+        listenInAnotherProcess("none");
+        assertThat(isConfirmed()).isFalse();
+    }
+
+    private void listenInAnotherProcess(String token) throws IOException {
         var command = new ProcessBuilder("python3", "-c", SERVER, Integer.toString(port));
         command.environment().put(Run.TOKEN, token);
         Process server = command.start();
         opened.add(() -> server.destroyForcibly().waitFor());
         assertThat(server.getInputStream().read()).isEqualTo('\n');
-
-        assertThat(isConfirmed()).isEqualTo(passes);
     }
 
     private ServerSocket listen() throws IOException {
