@@ -37,4 +37,4 @@ An older page may bring back a hostname that was removed since; the report says 
 
 A writer that died between its head and its spares got past this fix: see [F205](F205-interrupted-import-costs-a-backup-hostnames.md).
 
-**What is open.** The mark and 0.4.0. After a restore and `recover`, that release's `hosts add` gave out the name of an app that the backup lacked, and this release's refused. Showing it takes a build of 0.4.0, so no test does.
+**What is open.** The mark and 0.4.0. After a restore and `recover`, that release's `hosts add` gave out the name of an app that the backup lacked, and this release's refused. `open-bugs/with-history/F114-old-command-ignores-lost-apps.cjs` shows it, and is expected to fail. It builds 0.4.0 from the repository's history, so CI does not run it.
