@@ -39,3 +39,11 @@ The quick look before each request (`Listeners`) sees one socket of the group, s
 
 For K3's reason: who listens as `start` ends, and who listens at any address but `$PORT` on IPv4 loopback.
 An app that closes such an address and lives on still loses its requests to whoever takes it. That is open: `open-bugs/F265-app-closes-a-port-that-its-driver-chose.cjs` is expected to fail. The same rule could cover other ports of loopback, which was not tried, but no address in another network namespace.
+
+## A reload with a gap (open)
+
+An independent test of that last change woke four apps together behind a stand-in proxy, which closes its sockets 100 ms before it opens new ones. Three apps were killed, and 8 of 12 requests got 503 after 30 s.
+0.4.0 failed none, and nor did real Caddy, which leaves no gap. By reading, the guard looks once as `start` ends, takes a port with no socket for a forwarded one, and then accepts none.
+
+No fix was tried. Looking again for a moment would slow every forwarded port's wake, and a stranger could bind it meanwhile. The check stays, since the bug that it ends gave one customer's requests to another program.
+`open-bugs/F265-apps-wake-together-behind-a-reloading-proxy.cjs` shows it, and is expected to fail.
