@@ -22,6 +22,24 @@ Three runs of each were planned, and two of each finished. None of the four brok
 - The one undisturbed run of 0.5.0 is at most 0.2 s above 0.4.0's range in any dark time, and makes about 140 more bucket requests a second. One run cannot show a small difference.
 - The waits for the host cover each drill and the attempt below.
 
+## The lost site again
+
+Three runs of each release, in turn, on the same kind of machine, with 0.5.0 at de348d4d and 0.4.0 at 232dafc. The command was the same, with a `duration_s` of 40 and only the scenario's `power_off`:
+pool `cloud-a` and its edge lose power at 10 s. All six finished within the limit of 225 s and exited with 0. In each, all 200 lost boxes came back.
+
+| release | seed | dark p50 / p99 / max | all rebound | healthy boxes sealed | bystanders' failures | saturated | cores waited for the host |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 602118651 | 10.18 / 11.50 / 12.32 | 10.00 | 0 | 0 | 0 | 424 |
+| 0.5.0 | 732314801 | 9.21 / 10.29 / 10.40 | 9.83 | 0 | 0 | 0 | 137 |
+| 0.4.0 | 490427017 | 9.32 / 10.36 / 11.46 | 9.59 | 0 | 0 | 3 | 20 |
+| 0.5.0 | 513213659 | 9.18 / 9.98 / 10.03 | 9.69 | 0 | 0 | 1 | 20 |
+| 0.4.0 | 341795232 | 8.77 / 9.94 / 10.49 | 9.31 | 0 | 0 | 1 | 100 |
+| 0.5.0 | 536781751 | 9.44 / 9.91 / 9.93 | 9.44 | 0 | 0 | 1 | 16 |
+
+- The very bad run did not recur. But no run of 0.5.0 waited more than 137 s for the host, against 1,977 s then, so these do not show how it behaves when starved, or what caused that run.
+- The releases' ranges overlap in dark p99 and in all rebound. The slowest run, of 0.4.0, also waited longest for the host, so its figures do not show that 0.5.0 is faster.
+- Both releases' dark p99 is about 1 s or more above that of their undisturbed runs above. The scenario differs (no deaths first, and the fault at 10 s), and the cause was not traced.
+
 ## The edge's speed was not measured again
 
 After each drill, `PROXIES=edge ROUNDS=3 SECONDS_EACH=4 WARM_UP=10 bench/proxy/run 40000 WORKLOAD` ran for `small`, `upload` and `download` side by side, with `PORT` at 24000, 25000 and 26000.
