@@ -28,3 +28,5 @@ Choosing the standbys only among boxes whose last beat was on time did no better
 **Tests.** `ManyOrphansTest.sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls`. What is left: `sixteenThousandSlotsOutlastTheLossOfSitesInABrownOut` in `KnownGapsTest`, expected to fail. It also kills most of the third site, so as to miss in most draws.
 
 **Cost.** A box with no edge looks for reports every 15 to 30 s, and does not repeat a look that fails.
+
+**Perhaps seen again** at seed 1076000013 of the reference size, at ce69fa66. Slot 12934 had no owner for 59.6 s, though a box could have taken it, and `ReboundIn60` failed. It was not replayed or traced, so it may be another bug.
