@@ -16,7 +16,7 @@
 #define LONG  2
 #define NONE  0
 
-/* WitnessTerm.toSeal and WitnessTerm.toServe */
+/* The quorums of WitnessTerm */
 #ifndef WITHOUT_A_QUORUM_TO_SEAL
 #define TO_SEAL (EDGES > 1 -> 2 : 1)
 #else
@@ -27,10 +27,15 @@
 #else
 #define TO_SERVE 1
 #endif
-#ifndef WITHOUT_ALL_WITNESSES_TO_RIDE
-#define TO_RIDE EDGES
+#ifndef WITHOUT_A_MAJORITY_TO_RIDE
+#define TO_RIDE (EDGES / 2 + 1)
 #else
-#define TO_RIDE TO_SERVE
+#define TO_RIDE 1
+#endif
+#ifndef WITHOUT_A_QUORUM_TO_END_A_RIDE
+#define TO_END_RIDE (EDGES - EDGES / 2)
+#else
+#define TO_END_RIDE 1
 #endif
 
 #define at(term, edge) (((term) - 1) * EDGES + (edge))
@@ -41,6 +46,7 @@ mtype = { LIVE, SEALED, COLLECTED };
 typedef Beat {
     byte term;
     bool rides;
+    bool onlyToRide;
     byte left
 }
 
@@ -55,7 +61,7 @@ bool allRode;                    /* all those beats said that the box rides out 
 byte vouched[TERMS * EDGES];
 bool down;
 
-/* The witnesses. One that restarts or dies takes no more steps. */
+/* The witnesses. One that dies takes no more steps, and seats.pml has those that restart. */
 byte promised[TERMS * EDGES];
 bool withdrawn[TERMS * EDGES];
 
@@ -64,6 +70,7 @@ mtype state = LIVE;
 bool stored;
 byte storedTerm;
 bool storedRides;
+bool storedOnlyToRide;
 byte watched;
 bool proved;                     /* the seal says that the box is known to have stopped */
 bool member = true;
@@ -93,7 +100,7 @@ inline withdrawals(which) {
 inline obey(beat) {
     allows = allows && beat.left > 0;
     if
-    :: beat.term != NONE -> vouches(beat.term); allows = allows && count >= TO_SERVE
+    :: beat.term != NONE && !beat.onlyToRide -> vouches(beat.term); allows = allows && count >= TO_SERVE
     :: else
     fi
 }
@@ -164,9 +171,11 @@ inline settle() {
     printf("box learns that its beat landed\n");
     acknowledged.term = unsettled.term;
     acknowledged.rides = unsettled.rides;
+    acknowledged.onlyToRide = unsettled.onlyToRide;
     acknowledged.left = unsettled.left;
     unsettled.term = NONE;
     unsettled.rides = false;
+    unsettled.onlyToRide = false;
     unsettled.left = 0;
     sending = false;
     landed = false;
@@ -194,6 +203,7 @@ active proctype Box() {
         if
         :: d_step { send(pick, false); pick = 0 }
         :: d_step { send(pick, true); pick = 0 }
+        :: d_step { unsettled.onlyToRide = true; send(pick, true); pick = 0 }
         fi
     }
     :: d_step { landed -> settle() }
@@ -247,7 +257,7 @@ inline seal(certain) {
 #else
 #define RIDES false
 #endif
-#ifndef WITHOUT_THE_LONG_LEASE_BESIDE_ONE_WITHDRAWAL
+#ifndef WITHOUT_THE_LONG_LEASE_BESIDE_AN_ENDED_RIDE
 #define LONG_LEASE_OVER (watched >= LONG)
 #else
 #define LONG_LEASE_OVER true
@@ -262,13 +272,14 @@ active proctype Bucket() {
     do
     :: d_step {
         sending && !landed && state != SEALED -> printf("the beat lands\n");
-        landed = true; state = LIVE; stored = true; storedTerm = unsettled.term; storedRides = unsettled.rides; watched = 0
+        landed = true; state = LIVE; stored = true; storedTerm = unsettled.term; storedRides = unsettled.rides; watched = 0;
+        storedOnlyToRide = unsettled.onlyToRide
     }
     :: d_step {
         stored && state == LIVE && member;
         withdrawals(storedTerm);
         if
-        :: count >= TO_SEAL || (count > 0 && LONG_LEASE_OVER) -> seal(true)
+        :: (count >= TO_SEAL && !storedOnlyToRide) || (count >= TO_END_RIDE && LONG_LEASE_OVER) -> seal(true)
         :: else -> if :: watched >= LONG -> seal(!RIDES) :: else fi
         fi
     }
@@ -280,7 +291,7 @@ active proctype Bucket() {
     :: d_step {
         listed;
         withdrawals(SEALED_TERM);
-        if :: count > 0 -> printf("a withdrawal takes the box off the list\n"); listed = false :: else fi
+        if :: count >= TO_END_RIDE -> printf("withdrawals take the box off the list\n"); listed = false :: else fi
     }
     :: d_step { listed && down -> printf("an operator says that the box is down\n"); listed = false }
     od

@@ -1,14 +1,10 @@
 package lamplighter.box;
 
 import static java.lang.System.Logger.Level.WARNING;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -17,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import lamplighter.node.DurableFiles;
 import lamplighter.protocol.agent.Memory;
 import lamplighter.protocol.kernel.Json;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +32,9 @@ final class MemoryFile implements Memory {
 
     private final String bucket;
     private final Optional<Stored> last;
-    private final Path data;
+
     private final Path file;
-    private final Path draft;
+
     private final AtomicReference<@Nullable Seen> unwritten = new AtomicReference<>();
     private final Executor writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("memory").daemon().factory());
@@ -46,9 +43,9 @@ final class MemoryFile implements Memory {
     /** @param bucket its address, with the endpoint and the prefix */
     MemoryFile(Path data, String bucket) {
         this.bucket = bucket;
-        this.data = data;
+
         file = data.resolve("bucket-seen.json");
-        draft = data.resolve("bucket-seen.json.new");
+
         last = read();
     }
 
@@ -94,13 +91,7 @@ final class MemoryFile implements Memory {
     private void write() {
         byte[] body = Json.encode(new Stored(bucket, requireNonNull(unwritten.getAndSet(null))));
         try {
-            Files.deleteIfExists(draft);
-            Files.write(draft, body, CREATE_NEW, SYNC);
-            Files.move(draft, file, ATOMIC_MOVE);
-            // Until the folder is synced too, a power cut can undo the rename.
-            try (var folder = FileChannel.open(data)) {
-                folder.force(true);
-            }
+            DurableFiles.replace(file, body);
             failing = false;
         } catch (IOException e) {
             if (!failing) {

@@ -13,6 +13,7 @@ import lamplighter.node.Node;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.routing.ControlPlane;
+import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.roster.Member;
@@ -42,6 +43,7 @@ final class Edge implements AutoCloseable {
             String name,
             String pool,
             Identity identity,
+            EdgeDisk disk,
             Node node,
             Context writer,
             ProxyOptions options,
@@ -51,7 +53,7 @@ final class Edge implements AutoCloseable {
         var profile = new EdgeProfile(name, pool, identity.fingerprint());
         Context context = node.context();
         control = new ControlPlane(
-                context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams());
+                context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams(), disk);
         context.scheduler().execute(control::preload);
         var view = new FleetView(control);
         proxyLoops = EventLoops.create("proxy", options.threads());

@@ -2,9 +2,11 @@ package lamplighter.edge;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.edge.data.EdgeData;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
 import lamplighter.node.Durations;
@@ -18,9 +20,11 @@ import lamplighter.node.admin.AdminOptions;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.doctor.StoreCheck;
 import lamplighter.protocol.kernel.Quantities;
+import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.s3.StoreConfig;
 import lamplighter.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,6 +64,12 @@ public final class EdgeCommand implements Callable<Integer> {
             description = "Where clients connect, in plain HTTP.")
     private HostPort listen;
 
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description = "Where it keeps its key, routes and withdrawals, so that it can restart without the bucket.")
+    private @Nullable Path data;
+
     @Mixin
     private AdminOptions adminOptions;
 
@@ -93,7 +103,16 @@ public final class EdgeCommand implements Callable<Integer> {
                 var _ = new HeapTrimmer();
                 var node = new Node(Role.EDGE, name, config, skew.clock());
                 var writer = new Node(Role.CLI, name, config, skew.clock());
-                var edge = new Edge(name, pool, identity.join(), node, writer.context(), proxy, admin)) {
+                EdgeData kept = data == null ? null : EdgeData.in(data, name, node.context());
+                var edge = new Edge(
+                        name,
+                        pool,
+                        kept == null ? identity.join() : kept.identity(),
+                        kept == null ? new EdgeDisk.None(node.context().uniqueId()) : kept,
+                        node,
+                        writer.context(),
+                        proxy,
+                        admin)) {
             HostPort adminAddress = admin.start();
             var address =
                     new HostPort(listen.host(), edge.start(listen.resolve()).getPort());

@@ -40,7 +40,7 @@ class FormatTest {
             "follows":["i0"],"strikes":1,"uptimeMillis":60000,"load":{"slots":2,"digest":12,\
             "usage":{"limits":[3000,1000,100,500,0],"slots":[[1,[80,20,2,1,900],60,0]],"refused":0},\
             "starts":{"proven":true},"kept":[{"slot":1,"heir":8,"touched":0}],"news":5},\
-            "witnesses":{"number":4,"edges":["e1/r"],"leaseMillis":3500,"ridesOut":true},\
+            "witnesses":{"number":4,"edges":["e1/r"],"leaseMillis":3500,"rideMillis":60000,"onlyToRide":false},\
             "verdict":{"write":"w","cause":"silent","crashed":true}}""".formatted(PROFILE);
 
     record Golden(Class<?> type, String text) {}
@@ -93,15 +93,16 @@ class FormatTest {
                 new Golden(ToBox.class, """
                         {"type":"Hint","serial":2,"epoch":5,"wanted":[4],"catalog":9}"""),
                 new Golden(ToBox.class, """
-                        {"type":"Vouch","term":4,"serial":6}"""),
+                        {"type":"Vouch","term":4,"serial":6,"lineup":1}"""),
                 new Golden(ToBox.class, """
                         {"type":"Withdrawal","box":"b1","incarnation":"i1","term":4,"beat":9}"""),
                 new Golden(ToBox.class, """
                         {"type":"Silent","box":"b1"}"""),
                 new Golden(ToEdge.class, """
-                        {"type":"Revocation","box":"b1","incarnation":"i1","term":4}"""),
+                        {"type":"Revocation","box":"b1","incarnation":"i1","epoch":3,"term":4,"leaseMillis":1000}"""),
                 new Golden(ToEdge.class, """
-                        {"type":"VouchRequest","term":4,"serial":6,"leaseMillis":1000,"beat":9}"""),
+                        {"type":"VouchRequest","term":4,"serial":6,"leaseMillis":1000,"beat":9,\
+                        "lineup":{"seats":[{"edge":"e1/r","since":1}]},"oldestTerm":4}"""),
                 new Golden(ToEdge.class, """
                         {"type":"Word","hint":2,"leaseMillis":7000,"epoch":5,\
                         "held":[[4,3,1,2,false]],"dropped":[1],"bucketAgeMillis":40,"catalog":9,"edges":2}"""));

@@ -30,6 +30,7 @@ import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.state.app.Definition;
@@ -144,7 +145,7 @@ public final class TestCluster {
     }
 
     public Recovery.Result recover() {
-        Recovery.Result result = world.await(Recovery.run(context, false, Progress.NONE));
+        Recovery.Result result = world.await(Recovery.run(context, RiderPolicy.USUAL, Progress.NONE));
         world.await(Recovery.reported(context, result));
         return result;
     }

@@ -97,10 +97,10 @@ class LinkTest {
     @Test
     void messagesArriveInOrderUntilEitherEndCloses() throws Exception {
         Link<ToBox> link = open();
-        edgeThread.execute(() -> IntStream.range(0, 5000).forEach(i -> link.send(new ToBox.Vouch(1, i))));
+        edgeThread.execute(() -> IntStream.range(0, 5000).forEach(i -> link.send(new ToBox.Vouch(1, i, 0))));
         assertThat(box.next()).isEqualTo(HELLO);
         for (int i = 0; i < 5000; i++) {
-            assertThat(box.next()).isEqualTo(new ToBox.Vouch(1, i));
+            assertThat(box.next()).isEqualTo(new ToBox.Vouch(1, i, 0));
         }
         var word = new ToEdge.Word(
                 1, 2, 3, Collections.nCopies(40_000, new ToEdge.Held(1, 1, 2, 3, false)), List.of(), 0L, 0L, 1);

@@ -18,7 +18,7 @@ public final class RecoverCommand extends RecoveringCommand {
         createBucket();
         report(
                 "Recovered",
-                await(context -> Recovery.run(context, noneCutOff, progress())),
+                await(context -> Recovery.run(context, riders(), progress())),
                 "if the bucket was restored from an older copy, the commits and the changes to hostnames"
                         + " made since then are lost too; it has forgotten them, so they cannot be listed");
         return 0;

@@ -3,6 +3,7 @@ package lamplighter.cli.cluster;
 import lamplighter.cli.common.Words;
 import lamplighter.protocol.operator.recovery.LostApps;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import picocli.CommandLine.Option;
 
 /** A command that fences the whole fleet and starts it afresh. */
@@ -11,9 +12,18 @@ abstract class RecoveringCommand extends FoundingCommand {
 
     @Option(
             names = "--none-cut-off",
-            description =
-                    "Says that every site is off or reaches the bucket. Needed if ride-out is or may have been on, as when no box is running.")
+            description = "Says that every site is off or reaches the bucket, so that no ride need be waited out.")
     boolean noneCutOff;
+
+    @Option(
+            names = "--wait-for-rides",
+            description =
+                    "Waits even if a box that is cut off may ride for over 10 minutes. The fleet is halted meanwhile.")
+    boolean waitForRides;
+
+    final RiderPolicy riders() {
+        return noneCutOff ? RiderPolicy.NONE_CUT_OFF : waitForRides ? RiderPolicy.WAIT : RiderPolicy.USUAL;
+    }
 
     /** @param caveat what is lost and cannot be listed */
     final void report(String verb, Recovery.Result result, String caveat) {

@@ -37,7 +37,7 @@ public final class RestoreCommand extends RecoveringCommand {
         Restore restore = Restore.of(archive, progress());
         progress().clear();
         prepareBucket();
-        Restore.Result result = await(context -> restore.run(context, noneCutOff, progress()));
+        Restore.Result result = await(context -> restore.run(context, riders(), progress()));
         report(
                 "Restored",
                 result.recovery(),

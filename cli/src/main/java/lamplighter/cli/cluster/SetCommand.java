@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
             "  rebalance=on|off  Whether hostnames move to even out the load.",
             "  witness=on|off    Whether edges witness leases: faster failover, at the price of trusting the edges.",
             "  witness-lease=D   The least short lease of a witnessed box, 500ms to 10s. A longer pause is a death.",
-            "  ride-out=on|off   Whether witnessed boxes serve reads through a bucket outage of any length.",
+            "  ride-out=D|on|off For how long witnessed boxes serve reads without the bucket. On is 24h.",
             "  orphan-wait=D     0s to 60s. How long edges hold a request for a hostname whose box is known dead.",
             "  retry-reads=on|off  Whether a GET or HEAD that a dead box left unanswered goes to the next owner.",
             "  secret-key=age1...  The public key that new secrets are sealed to; see 'lamplighter secrets keygen'.",

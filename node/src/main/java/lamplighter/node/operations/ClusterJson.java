@@ -25,7 +25,11 @@ public final class ClusterJson {
                 .put("rebalance", onOrOff(settings.rebalance()))
                 .put("witness", onOrOff(settings.witness()))
                 .put("witness-lease", Quantities.format(settings.witnessLease()))
-                .put("ride-out", onOrOff(settings.rideOut()))
+                .put(
+                        "ride-out",
+                        settings.rideOut() && settings.rideMillis() != 0
+                                ? Quantities.format(settings.ride())
+                                : onOrOff(settings.rideOut()))
                 .put("orphan-wait", Quantities.format(Duration.ofMillis(settings.orphanWaitMillis())))
                 .put("retry-reads", onOrOff(settings.retryReads()))
                 .put("secret-key", settings.secretKey())

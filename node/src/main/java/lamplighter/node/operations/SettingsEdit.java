@@ -1,5 +1,6 @@
 package lamplighter.node.operations;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,11 +63,10 @@ public final class SettingsEdit {
                         .formatted(String.join(", ", without)));
             }
         }
-        boolean beginsRideOut = wanted.rideOut()
-                && wanted.witness()
-                && !roster.settings().rideOut()
+        boolean ridesLonger = wanted.witness()
+                && wanted.ride().compareTo(roster.settings().ride()) > 0
                 && !roster.members().isEmpty();
-        return (beginsRideOut ? RideNotice.give(operator.context(), operator.progress()) : Futures.done())
+        return (ridesLonger ? RideNotice.give(operator.context(), wanted.ride(), operator.progress()) : Futures.done())
                 // First, because they can still be refused, and because more slots may need the new budget.
                 .thenCompose(_ -> ClusterSettings.set(operator.context(), this::applyTo))
                 .thenCompose(_ -> fitSlots(operator.changes(), after.mostSlots(limit), limit))
@@ -109,7 +109,7 @@ public final class SettingsEdit {
             case "rebalance" -> steps.add(settings -> settings.withRebalance(isOn(key, value)));
             case "witness" -> steps.add(settings -> settings.withWitness(isOn(key, value)));
             case "witness-lease" -> steps.add(settings -> settings.withWitnessLeaseMillis(leaseMillis(value)));
-            case "ride-out" -> rideOut = settings -> settings.withRideOut(isOn(key, value));
+            case "ride-out" -> rideOut = settings -> settings.withRide(ride(value));
             case "orphan-wait" ->
                 steps.add(settings -> settings.withOrphanWaitMillis(
                         value.equals("0") ? 0 : Quantities.duration(value).toMillis()));
@@ -127,6 +127,17 @@ public final class SettingsEdit {
     /** Zero is how auto is stored, so {@code lease=0s} must not reach the settings as zero. */
     private static long leaseMillis(String value) {
         return value.equals("auto") ? 0 : Math.max(1, Quantities.duration(value).toMillis());
+    }
+
+    private static Duration ride(String value) {
+        try {
+            return value.equals("on")
+                    ? Settings.LONGEST_RIDE
+                    : value.equals("off") ? Duration.ZERO : Quantities.duration(value);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "ride-out must be on, off or a duration such as 2h, not '" + value + "'", e);
+        }
     }
 
     private static boolean isOn(String key, String value) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.lease.NameClaim;
 import lamplighter.protocol.agent.lease.OwnSeal;
@@ -246,9 +247,9 @@ public final class Box {
         }
     }
 
-    private void sendToEdge(String edge, ToEdge message) {
+    private void sendToEdge(Predicate<String> edges, ToEdge message) {
         if (current != null) {
-            current.send(edge, message);
+            current.send(edges, message);
         }
     }
 

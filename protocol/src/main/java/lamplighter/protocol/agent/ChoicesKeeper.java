@@ -49,24 +49,22 @@ final class ChoicesKeeper {
             // Halts raise a restored roster's own epoch, and a box that started on that one would replace the newer
             // choices.
             var choices = RosterChoices.of(roster).at(RosterHistory.lastChoice(head));
-            boolean vouches = inTouchAt != null && !roster.mayHaveRiders();
+            var own = new Testimony(
+                    roster.generations(), roster.longestRide().toMillis(), inTouchAt == null ? 0 : now.epochMillis());
             saving = copy.read()
                     .thenCompose(_ -> copy.save(choices))
-                    .thenCompose(_ -> Futures.amend(
-                            context,
-                            Testimony.KEY,
-                            found -> testify(
-                                    new Testimony(roster.generations(), vouches ? now.epochMillis() : 0), found)));
+                    .thenCompose(_ -> Futures.amend(context, Testimony.KEY, found -> testify(own, found)));
         }
     }
 
     private static Optional<Write> testify(Testimony own, GetResult.@Nullable Found found) {
         Testimony stored = Testimony.in(found);
-        if (own.generations() <= stored.generations() && own.noRidersAt() <= stored.noRidersAt() + RENEW_AFTER_MILLIS) {
+        if (own.generations() <= stored.generations() && own.knownAt() <= stored.knownAt() + RENEW_AFTER_MILLIS) {
             return Optional.empty();
         }
-        var both = new Testimony(
-                Math.max(own.generations(), stored.generations()), Math.max(own.noRidersAt(), stored.noRidersAt()));
+        Testimony later = own.knownAt() > stored.knownAt() ? own : stored;
+        var both =
+                new Testimony(Math.max(own.generations(), stored.generations()), later.rideMillis(), later.knownAt());
         return Optional.of(new Write(Testimony.KEY, found == null ? null : found.tag(), Json.encode(both)));
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import lamplighter.protocol.agent.slots.Holding;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Debouncer;
@@ -146,9 +147,9 @@ final class EdgeSessions {
                 .count();
     }
 
-    void send(String edge, ToEdge message) {
+    void send(Predicate<String> edges, ToEdge message) {
         sessions.stream()
-                .filter(session -> session.hello != null && session.hello.edge().equals(edge))
+                .filter(session -> session.hello != null && edges.test(session.hello.edge()))
                 .forEach(session -> session.link.send(message));
     }
 

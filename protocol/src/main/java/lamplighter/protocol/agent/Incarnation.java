@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import lamplighter.protocol.agent.lease.BeatWriter;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.lease.NameClaim;
@@ -160,8 +161,8 @@ final class Incarnation {
         return edgeSessions.accept(link);
     }
 
-    void send(String edge, ToEdge message) {
-        edgeSessions.send(edge, message);
+    void send(Predicate<String> edges, ToEdge message) {
+        edgeSessions.send(edges, message);
     }
 
     void start() {
@@ -422,6 +423,7 @@ final class Incarnation {
                     }
                 }
                 case ToBox.Vouch vouch -> vouching.received(edge, vouch);
+                case ToBox.BeatQuery _ -> vouching.beatWanted(edge);
                 case ToBox.Withdrawal withdrawal -> warden.withdrawn(edge, withdrawal);
                 case ToBox.Silent silent -> warden.reportedSilent(edge, silent.box());
                 case ToBox.Dropped _ -> agent.died("an edge has read that the roster dropped it");

@@ -125,7 +125,7 @@ final class LeaseKeeper {
 
         @Override
         public void send(String edge, ToEdge message) {
-            edgeSessions.send(edge, message);
+            edgeSessions.send(edge::equals, message);
         }
 
         @Override

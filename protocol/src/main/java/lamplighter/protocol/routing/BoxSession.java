@@ -2,7 +2,6 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -38,9 +37,7 @@ final class BoxSession {
         /** @param first whether it is the first word on a link, and so lists all that the box holds */
         void heard(BoxSession session, ToEdge.Word word, boolean first);
 
-        Optional<ToBox.Vouch> vouch(Member member, ToEdge.VouchRequest request);
-
-        Optional<ToBox.Withdrawal> revoke(ToEdge.Revocation revocation);
+        void witness(Member member, ToEdge.ForWitness message);
 
         void damageReported(DamageReport report);
 
@@ -340,9 +337,7 @@ final class BoxSession {
                 case ToEdge.Use use -> usage = use.usage();
                 case ToEdge.Ping _ ->
                     link.send(new ToBox.Hint(serial, epoch, List.of(), 0, listener.reachOf(BoxSession.this)));
-                case ToEdge.VouchRequest request ->
-                    listener.vouch(member, request).ifPresent(link::send);
-                case ToEdge.Revocation revocation -> listener.revoke(revocation).ifPresent(link::send);
+                case ToEdge.ForWitness forWitness -> listener.witness(member, forWitness);
                 case ToEdge.Damage damage -> listener.damageReported(damage.report());
             }
         }

@@ -182,12 +182,16 @@ final class BoxSessions {
         }
     }
 
+    void tell(Member box, ToBox message) {
+        BoxSession session = of(box);
+        if (session != null) {
+            session.send(message);
+        }
+    }
+
     void tellWardens(ToBox message) {
         if (roster.settings().witness()) {
-            wardens.in(roster).stream()
-                    .map(this::of)
-                    .filter(Objects::nonNull)
-                    .forEach(session -> session.send(message));
+            wardens.in(roster).forEach(warden -> tell(warden, message));
         }
     }
 

@@ -2,7 +2,6 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Debouncer;
 import lamplighter.protocol.kernel.Event;
@@ -69,6 +68,10 @@ public final class ControlPlane {
     private boolean wasReady;
 
     public ControlPlane(Context context, EdgeProfile profile, Links links, Upstreams upstreams) {
+        this(context, profile, links, upstreams, new EdgeDisk.None(context.uniqueId()));
+    }
+
+    public ControlPlane(Context context, EdgeProfile profile, Links links, Upstreams upstreams, EdgeDisk disk) {
         this.context = context;
         this.upstreams = upstreams;
         follower = new RosterFollower(context, this::rosterChanged);
@@ -80,7 +83,7 @@ public final class ControlPlane {
         staleness = new Staleness(context);
         routes = new Routes(this::routeChanged);
         orderHints = new OrderHints(context, catalog, routes);
-        String run = profile.name() + "/" + context.uniqueId();
+        String run = profile.name() + "/" + disk.name();
         var events = new SessionEvents();
         sessions = new BoxSessions(
                 context,
@@ -92,7 +95,7 @@ public final class ControlPlane {
                         new ToBox.Hello(member.incarnation(), run, profile.pool()),
                         events),
                 this::left);
-        witness = new Witness(context, () -> follower.mark().at(), sessions::tellWardens);
+        witness = new Witness(context, follower, disk, sessions::tell, sessions::tellWardens);
         demand = new Demand(context, routes, sessions);
         reach = new ReachReporter(context, profile.name(), sessions, publisher::saw);
         router = new Router(context, follower, catalog, publisher, routes, sessions, demand, staleness, waiters);
@@ -105,6 +108,7 @@ public final class ControlPlane {
     }
 
     public void start() {
+        witness.start();
         started = true;
         catalog.start();
         if (roster().epoch() > Roster.EMPTY.epoch()) {
@@ -302,14 +306,8 @@ public final class ControlPlane {
         }
 
         @Override
-        public Optional<ToBox.Vouch> vouch(Member member, ToEdge.VouchRequest request) {
-            // A box that cannot see the halt must not ride through the recovery.
-            return follower.damage() == null ? witness.answer(member, request) : Optional.empty();
-        }
-
-        @Override
-        public Optional<ToBox.Withdrawal> revoke(ToEdge.Revocation revocation) {
-            return witness.revoke(revocation);
+        public void witness(Member member, ToEdge.ForWitness message) {
+            witness.heard(member, message);
         }
 
         @Override

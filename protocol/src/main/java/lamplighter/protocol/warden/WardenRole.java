@@ -1,6 +1,7 @@
 package lamplighter.protocol.warden;
 
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
@@ -33,7 +34,7 @@ public final class WardenRole {
             RosterFollower follower,
             String box,
             Supplier<String> incarnation,
-            BiConsumer<String, ToEdge> sendToEdge,
+            BiConsumer<Predicate<String>, ToEdge> sendToEdge,
             Mover mover) {
         this.mover = mover;
         this.context = context;
@@ -58,6 +59,7 @@ public final class WardenRole {
             return;
         }
         table.rosterRead();
+        withdrawals.follow(follower.roster());
         if (takeover.isWarden()) {
             work("at rank " + takeover.rank());
         } else if (takeover.isDue()) {

@@ -2,17 +2,24 @@ package lamplighter.protocol.witness;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.cluster.WitnessTerm;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.protocol.state.roster.Departure;
+import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** A warden's note of what the witnesses have said. It is forgotten after the longest lease, and can be asked for again. */
@@ -38,7 +45,11 @@ public final class Withdrawals {
             LocalTick at,
             @Nullable LocalTick revokedAt) {}
 
-    private record Entry(String edge, ToBox.Withdrawal withdrawal, LocalTick at) {}
+    private record Entry(String edge, ToBox.Withdrawal withdrawal, LocalTick at) {
+        Lineup lineup(WitnessTerm term) {
+            return Objects.requireNonNullElseGet(withdrawal.lineup(), () -> Lineup.first(term));
+        }
+    }
 
     private record Revoked(LocalTick first, LocalTick last) {}
 
@@ -48,11 +59,15 @@ public final class Withdrawals {
     private final Map<String, List<Entry>> byIncarnation = new HashMap<>();
 
     private final Map<ToEdge.Revocation, Revoked> revoked = new HashMap<>();
-    private final BiConsumer<String, ToEdge> send;
+    private final BiConsumer<Predicate<String>, ToEdge> send;
+    /** When this agent first saw each. */
+    private Map<Departure, LocalTick> unconfirmed = Map.of();
+
+    private long epoch;
     private LocalTick disturbedAt = LocalTick.LONG_AGO;
 
-    /** @param send reaches an edge, if this box has a link to it */
-    public Withdrawals(Context context, BiConsumer<String, ToEdge> send) {
+    /** @param send reaches those edges, if this box has links to them */
+    public Withdrawals(Context context, BiConsumer<Predicate<String>, ToEdge> send) {
         this.context = context;
         this.send = send;
     }
@@ -67,15 +82,45 @@ public final class Withdrawals {
         return disturbedAt.orLater(context.bucketHealth().returnedAt());
     }
 
-    /** Asks the witnesses to withdraw. Call it until one has: an edge answers only once its last vouch has run out. */
-    public void revoke(String box, String incarnation, WitnessTerm term) {
-        var revocation = new ToEdge.Revocation(box, incarnation, term.number());
+    /** After each read of the roster, on duty or off, so that a change of wardens does not start a ride's wait again. */
+    public void follow(Roster roster) {
+        if (roster.epoch() != epoch) {
+            epoch = roster.epoch();
+            unconfirmed = roster.unconfirmed().stream().collect(Collectors.toMap(gone -> gone, this::seenAt));
+        }
+    }
+
+    /** Whether its ride is over, by its bound or by the word of its witnesses, who are asked for it. */
+    public boolean hasStopped(Departure gone, WitnessTerm term) {
+        revoke(new ToEdge.Revocation(gone.box(), gone.incarnation(), gone.epoch(), term.number(), term.leaseMillis()));
+        return counted(gone.incarnation(), term).size() >= term.toEndRide()
+                || context.elapsed(seenAt(gone), Timings.waitFor(term.ride()));
+    }
+
+    private LocalTick seenAt(Departure gone) {
+        return unconfirmed.getOrDefault(gone, context.now());
+    }
+
+    /** Asks the witnesses to withdraw. Call it until enough have: an edge answers only once its last vouch has run out. */
+    public void revoke(Beat beat, WitnessTerm term) {
+        revoke(revocation(beat, term));
+    }
+
+    private static ToEdge.Revocation revocation(Beat beat, WitnessTerm term) {
+        return new ToEdge.Revocation(
+                beat.profile().box(), beat.incarnation(), beat.admitted(), term.number(), term.leaseMillis());
+    }
+
+    /** Any edge may have taken a seat since the beat, so all are asked. */
+    private void revoke(ToEdge.Revocation revocation) {
         Revoked before = revoked.get(revocation);
         if (before == null || context.elapsed(before.last(), ASK_AGAIN)) {
             var now = new Revoked(before == null ? context.now() : before.first(), context.now());
             revoked.put(revocation, now);
             context.after(Timings.LONGEST_LEASE, () -> revoked.remove(revocation, now));
-            term.edges().forEach(edge -> send.accept(edge, revocation));
+            List<Entry> answers = from(revocation.incarnation(), revocation.term());
+            send.accept(
+                    edge -> answers.stream().noneMatch(answer -> answer.edge().equals(edge)), revocation);
         }
     }
 
@@ -100,13 +145,14 @@ public final class Withdrawals {
         if (term == null) {
             return null;
         }
-        List<Entry> entries = from(beat.incarnation(), term);
-        Revoked asked = revoked.get(new ToEdge.Revocation(beat.profile().box(), beat.incarnation(), term.number()));
+        List<Entry> entries = counted(beat.incarnation(), term);
+        Revoked asked = revoked.get(revocation(beat, term));
         LocalTick revokedAt = asked == null ? null : asked.first();
-        if (entries.size() < term.toSeal()) {
-            return entries.isEmpty()
-                    ? new Testimony(term, Proof.NONE, LocalTick.LONG_AGO, revokedAt)
-                    : new Testimony(term, Proof.NOT_RIDING, entries.getFirst().at(), revokedAt);
+        if (entries.size() < term.toEndRide()) {
+            return new Testimony(term, Proof.NONE, LocalTick.LONG_AGO, revokedAt);
+        } else if (entries.size() < term.toSeal() || term.onlyToRide()) {
+            return new Testimony(
+                    term, Proof.NOT_RIDING, entries.get(term.toEndRide() - 1).at(), revokedAt);
         }
         boolean old = entries.stream().anyMatch(entry -> entry.withdrawal().beat() >= beat.sequence());
         return new Testimony(
@@ -116,14 +162,22 @@ public final class Withdrawals {
                 revokedAt);
     }
 
-    public boolean anyFrom(String incarnation, WitnessTerm term) {
-        return !from(incarnation, term).isEmpty();
+    /** The withdrawals of those that have a seat in the newest lineup that any tells of, and knew it. */
+    private List<Entry> counted(String incarnation, WitnessTerm term) {
+        List<Entry> all = from(incarnation, term.number());
+        return all.stream()
+                .map(entry -> entry.lineup(term))
+                .max(Comparator.comparingInt(Lineup::version))
+                .map(newest -> all.stream()
+                        .filter(entry -> newest.hasSeated(
+                                entry.edge(), entry.lineup(term).version()))
+                        .toList())
+                .orElse(all);
     }
 
-    private List<Entry> from(String incarnation, WitnessTerm term) {
+    private List<Entry> from(String incarnation, long term) {
         return byIncarnation.getOrDefault(incarnation, List.of()).stream()
-                .filter(entry -> entry.withdrawal().term() == term.number()
-                        && term.edges().contains(entry.edge()))
+                .filter(entry -> entry.withdrawal().term() == term)
                 .toList();
     }
 }

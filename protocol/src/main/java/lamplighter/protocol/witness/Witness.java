@@ -1,23 +1,31 @@
 package lamplighter.protocol.witness;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
 import lamplighter.protocol.state.roster.Member;
+import lamplighter.protocol.state.roster.RosterFollower;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An edge as the witness of the boxes. It vouches for a term whenever its box asks, until it withdraws from that term for
  * good: when the box has been silent for the whole short lease, or when a warden asks. It says that it has withdrawn only
- * once its last vouch has run out.
+ * once its last vouch has run out, and its {@link Ledger} is saved.
  */
 public final class Witness {
     /** A timer that is late by this share of the lease means that the edge itself was not running. */
@@ -26,44 +34,55 @@ public final class Witness {
     private static final Duration RETELL = Duration.ofMillis(500);
     private static final int TELLINGS = 8;
 
-    private static final class Promise {
-        Duration lease = Duration.ZERO;
-        LocalTick made = LocalTick.LONG_AGO;
-        long serial;
-        long beat;
-        boolean reported;
-    }
-
     private final Context context;
-    private final Supplier<LocalTick> markSeenAt;
+    private final RosterFollower follower;
+    private final WitnessDisk disk;
+    private final BiConsumer<Member, ToBox> tell;
     private final Consumer<ToBox> tellWardens;
+    private final WriteCheck writes;
     private final Map<String, WitnessedBox> boxes = new HashMap<>();
+    /** They have run out, and wait for a sign that a seal could land. */
+    private final Set<Promise> overdue = new LinkedHashSet<>();
 
-    /** @param markSeenAt when this edge first saw the roster's present progress mark */
-    public Witness(Context context, Supplier<LocalTick> markSeenAt, Consumer<ToBox> tellWardens) {
+    private @Nullable Ledger ledger;
+    /** An earlier process may have vouched under this name until then. */
+    private LocalTick inheritedAt = LocalTick.LONG_AGO;
+
+    public Witness(
+            Context context,
+            RosterFollower follower,
+            WitnessDisk disk,
+            BiConsumer<Member, ToBox> tell,
+            Consumer<ToBox> tellWardens) {
         this.context = context;
-        this.markSeenAt = markSeenAt;
+        this.follower = follower;
+        this.disk = disk;
+        this.tell = tell;
         this.tellWardens = tellWardens;
+        writes = new WriteCheck(context, tell);
     }
 
-    public Optional<ToBox.Vouch> answer(Member member, ToEdge.VouchRequest request) {
-        return boxes.computeIfAbsent(member.incarnation(), incarnation -> new WitnessedBox(member.box(), incarnation))
-                .vouch(request);
+    /** It answers nobody until the disk has opened. */
+    public void start() {
+        disk.open(saved -> {
+            inheritedAt = saved.isPresent() ? context.now() : LocalTick.LONG_AGO;
+            ledger = new Ledger(disk, saved.orElse(null));
+        });
     }
 
-    /**
-     * Vouches for that term no more. The answer is empty while the last vouch still runs, and the warden asks again. A term
-     * is named only once all its witnesses have vouched, so a box that is not known here has left, and can ask no more.
-     */
-    public Optional<ToBox.Withdrawal> revoke(ToEdge.Revocation revocation) {
-        WitnessedBox known = boxes.get(revocation.incarnation());
-        if (known != null) {
-            known.withdrawnThrough = Math.max(known.withdrawnThrough, revocation.term());
+    public void heard(Member from, ToEdge.ForWitness message) {
+        if (ledger == null || disk.isClosed()) {
+            return;
         }
-        Promise promise = known == null ? null : known.promises.get(revocation.term());
-        return promise != null && !context.elapsed(promise.made, promise.lease)
-                ? Optional.empty()
-                : Optional.of(new ToBox.Withdrawal(revocation.box(), revocation.incarnation(), revocation.term(), 0));
+        ledger.follow(requireNonNull(follower.head()).cluster(), follower.roster());
+        switch (message) {
+            case ToEdge.VouchRequest request -> vouch(ledger, from, request);
+            case ToEdge.Revocation revocation -> revoke(ledger, from, revocation);
+            case ToEdge.BeatLanded _ -> {
+                writes.landed();
+                List.copyOf(overdue).forEach(Promise::review);
+            }
+        }
     }
 
     /** The box has left the roster, and its link is closed for good. */
@@ -75,79 +94,55 @@ public final class Witness {
         }
     }
 
-    /** An edge hardly writes, so it judges the bucket's writes by whether any warden has renewed the mark in time. */
-    private boolean couldSeal() {
-        return !context.bucketHealth().isAway(context.now()) && !context.elapsed(markSeenAt.get(), Timings.MARK_LATE);
+    private void vouch(Ledger ledger, Member member, ToEdge.VouchRequest request) {
+        // A box that cannot see a halt must not ride through the recovery.
+        if (follower.damage() != null) {
+            return;
+        }
+        WitnessedBox box = boxes.computeIfAbsent(member.incarnation(), _ -> new WitnessedBox(member));
+        box.lastSerial = Math.max(box.lastSerial, request.serial());
+        writes.heardFrom(member);
+        if (ledger.hasWithdrawn(member.incarnation(), request.term())) {
+            return;
+        }
+        Promise promise = box.promises.computeIfAbsent(request.term(), term -> new Promise(box, term));
+        promise.renew(request);
+        Lineup lineup = request.lineup();
+        if (lineup != null && lineup.version() > promise.savedLineup) {
+            ledger.learn(member.incarnation(), request.term(), lineup, request.oldestTerm());
+            ledger.afterSaving(() -> promise.savedLineup = Math.max(promise.savedLineup, lineup.version()));
+        }
+        tell.accept(member, new ToBox.Vouch(request.term(), request.serial(), promise.savedLineup));
+    }
+
+    /** There is no answer while the last vouch may still run, and the warden asks again. */
+    private void revoke(Ledger ledger, Member warden, ToEdge.Revocation revocation) {
+        String incarnation = revocation.incarnation();
+        if (!ledger.covers(incarnation, revocation.epoch())) {
+            return;
+        }
+        ledger.withdraw(incarnation, revocation.term());
+        WitnessedBox known = boxes.get(incarnation);
+        Promise promise = known == null ? null : known.promises.get(revocation.term());
+        Duration lease = Timings.waitFor(Duration.ofMillis(revocation.leaseMillis()));
+        if (context.elapsed(promise == null ? inheritedAt : promise.made, lease)) {
+            var withdrawal = new ToBox.Withdrawal(
+                    revocation.box(), incarnation, revocation.term(), 0, ledger.lineup(incarnation, revocation.term()));
+            ledger.afterSaving(() -> tell.accept(warden, withdrawal));
+        }
     }
 
     /** One incarnation that has asked for vouches. */
     private final class WitnessedBox {
-        final String box;
+        final String name;
         final String incarnation;
         final Map<Long, Promise> promises = new HashMap<>();
-        long withdrawnThrough;
         long lastSerial;
         boolean left;
 
-        WitnessedBox(String box, String incarnation) {
-            this.box = box;
-            this.incarnation = incarnation;
-        }
-
-        Optional<ToBox.Vouch> vouch(ToEdge.VouchRequest request) {
-            lastSerial = Math.max(lastSerial, request.serial());
-            if (request.term() <= withdrawnThrough) {
-                return Optional.empty();
-            }
-            Promise known = promises.get(request.term());
-            Promise promise = known == null ? new Promise() : known;
-            promise.lease = Timings.waitFor(Duration.ofMillis(request.leaseMillis()));
-            promise.made = context.now();
-            promise.serial = request.serial();
-            promise.beat = request.beat();
-            promise.reported = false;
-            if (known == null) {
-                promises.put(request.term(), promise);
-                await(request.term(), promise);
-            }
-            return Optional.of(new ToBox.Vouch(request.term(), request.serial()));
-        }
-
-        /** Halfway through, the wardens hear of the silence, and get ready. */
-        void await(long term, Promise promise) {
-            LocalTick due = promise.made.plus(promise.reported ? promise.lease : promise.lease.dividedBy(2));
-            context.at(due, () -> {
-                if (context.elapsed(due, promise.lease.dividedBy(STALL_DIVISOR))) {
-                    promise.made = context.now(); // The box's requests may be waiting to be read.
-                }
-                review(term, promise);
-            });
-        }
-
-        void review(long term, Promise promise) {
-            boolean worthTelling = !left && promise.serial == lastSerial; // Otherwise a live box has closed the term.
-            if (worthTelling && !couldSeal() && context.elapsed(promise.made, promise.lease)) {
-                // No seal could land, and a withdrawal would stop the box until a beat could name another term.
-                context.after(RETELL, () -> review(term, promise));
-                return;
-            }
-            if (context.elapsed(promise.made, promise.lease)) {
-                promises.remove(term);
-                forgetIfDone();
-                if (worthTelling) {
-                    withdrawnThrough = Math.max(withdrawnThrough, term);
-                    context.report(Event.WITNESS_WITHDREW, "withdrew from term %d of %s".formatted(term, box));
-                    tell(new ToBox.Withdrawal(box, incarnation, term, promise.beat), lastSerial, TELLINGS);
-                }
-                return;
-            }
-            if (!promise.reported && context.elapsed(promise.made, promise.lease.dividedBy(2))) {
-                promise.reported = true;
-                if (worthTelling) {
-                    tellWardens.accept(new ToBox.Silent(box));
-                }
-            }
-            await(term, promise);
+        WitnessedBox(Member member) {
+            name = member.box();
+            incarnation = member.incarnation();
         }
 
         void tell(ToBox.Withdrawal withdrawal, long silentSince, int times) {
@@ -161,6 +156,85 @@ public final class Witness {
             if (left && promises.isEmpty()) {
                 boxes.remove(incarnation);
             }
+        }
+    }
+
+    /** The last vouch for one term. Halfway through, the wardens hear of the silence, and get ready. */
+    private final class Promise {
+        final WitnessedBox box;
+        final long term;
+        Duration lease = Duration.ZERO;
+        LocalTick made = LocalTick.LONG_AGO;
+        long serial;
+        long beat;
+        int savedLineup;
+        boolean reported;
+        Scheduler.Timer timer = Scheduler.Timer.NONE;
+
+        Promise(WitnessedBox box, long term) {
+            this.box = box;
+            this.term = term;
+        }
+
+        void renew(ToEdge.VouchRequest request) {
+            boolean first = lease.isZero();
+            lease = Timings.waitFor(Duration.ofMillis(request.leaseMillis()));
+            made = context.now();
+            serial = request.serial();
+            beat = request.beat();
+            reported = false;
+            if (first) {
+                review();
+            }
+        }
+
+        void review() {
+            timer.cancel();
+            overdue.remove(this);
+            boolean isOpen = !box.left && serial == box.lastSerial; // Otherwise a live box has closed the term.
+            LocalTick ends = made.plus(lease);
+            LocalTick checked = ends.minus(WriteCheck.lead(lease));
+            if (!context.elapsed(made, lease.dividedBy(2))) {
+                reviewAt(made.plus(lease.dividedBy(2)));
+                return;
+            } else if (isOpen && !reported) {
+                reported = true;
+                tellWardens.accept(new ToBox.Silent(box.name));
+            }
+            if (context.now().isBefore(checked)) {
+                reviewAt(checked);
+                return;
+            }
+            boolean mustWait = isOpen && !writes.passesSince(checked);
+            if (context.now().isBefore(ends)) {
+                reviewAt(ends);
+            } else if (mustWait) {
+                overdue.add(this);
+                timer = context.after(WriteCheck.ASK_AGAIN, this::review);
+            } else {
+                box.promises.remove(term);
+                box.forgetIfDone();
+                if (isOpen && ledger != null) {
+                    withdraw(ledger);
+                }
+            }
+        }
+
+        private void reviewAt(LocalTick due) {
+            timer = context.at(due, () -> {
+                if (context.elapsed(due, lease.dividedBy(STALL_DIVISOR))) {
+                    made = context.now(); // The box's requests may be waiting to be read.
+                }
+                review();
+            });
+        }
+
+        private void withdraw(Ledger ledger) {
+            ledger.withdraw(box.incarnation, term);
+            context.report(Event.WITNESS_WITHDREW, "withdrew from term %d of %s".formatted(term, box.name));
+            var withdrawal =
+                    new ToBox.Withdrawal(box.name, box.incarnation, term, beat, ledger.lineup(box.incarnation, term));
+            ledger.afterSaving(() -> box.tell(withdrawal, serial, TELLINGS));
         }
     }
 }

@@ -31,6 +31,7 @@ import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.Binding;
@@ -42,6 +43,7 @@ import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.cluster.WitnessTerm;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Departure;
@@ -147,7 +149,9 @@ class InterruptedCommandsTest {
                                 null,
                                 c -> c.status().roster().unconfirmed(),
                                 InterruptedCommandsTest::loseARider)),
-                named("recover", new Case(context -> Recovery.run(context, true, Progress.NONE), null)));
+                named(
+                        "recover",
+                        new Case(context -> Recovery.run(context, RiderPolicy.NONE_CUT_OFF, Progress.NONE), null)));
     }
 
     static Stream<Named<Case>> reversible() {
@@ -307,8 +311,15 @@ class InterruptedCommandsTest {
     }
 
     private static void loseARider(TestCluster cluster) {
-        var rider =
-                new Departure(99, "lost", "lost-1", 1, new StoreTime(0), "it fell silent", true, WitnessTerm.UNKNOWN);
+        var rider = new Departure(
+                99,
+                "lost",
+                "lost-1",
+                1,
+                new StoreTime(0),
+                "it fell silent",
+                true,
+                WitnessTerm.unknown(Settings.LONGEST_RIDE));
         cluster.world.await(Session.once(
                 cluster.context,
                 session -> session.roster()

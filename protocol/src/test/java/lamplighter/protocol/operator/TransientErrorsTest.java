@@ -16,6 +16,7 @@ import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.operator.status.Status;
@@ -59,7 +60,7 @@ class TransientErrorsTest {
                 .isOne();
         assertThat(changes(hosts -> hosts.deleteApp(APP)).intValue()).isOne();
 
-        assertThat(survives(context -> Recovery.run(context, false, Progress.NONE))
+        assertThat(survives(context -> Recovery.run(context, RiderPolicy.USUAL, Progress.NONE))
                         .hostnames())
                 .isEqualTo(598);
     }

@@ -14,6 +14,7 @@ import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.report.Report;
 import lamplighter.drill.scenario.BadInput;
 import lamplighter.drill.scenario.Scenario;
+import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.scenario.ScenarioRun;
@@ -118,6 +119,8 @@ final class ScenarioCommand implements Callable<Integer> {
             return settings.withWitnessLeaseMillis(Math.round(1000 * Double.parseDouble(value.replace("s", ""))));
         } else if (setting.matches("ride-out=(on|off)")) {
             return settings.withRideOut(value.equals("on"));
+        } else if (key.equals("ride-out")) {
+            return settings.withRide(Quantities.duration(value));
         } else if (setting.matches("witness=(on|off)")) {
             return settings.withWitness(value.equals("on"));
         } else if (setting.matches("orphan-wait=[0-9.]+s")) {

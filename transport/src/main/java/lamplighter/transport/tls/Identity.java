@@ -2,6 +2,7 @@ package lamplighter.transport.tls;
 
 import io.netty.handler.ssl.SslHandler;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.MessageDigest;
@@ -10,11 +11,23 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.X509EncodedKeySpec;
 import java.util.Base64;
+import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import lamplighter.protocol.kernel.Json;
 
-/** A process's own key. It lives in memory only; the bucket carries its fingerprint to the peers. */
+/** A process's own key. The bucket carries its fingerprint to the peers. */
 public final class Identity {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Encoded(byte[] privateKey, byte[] publicKey) {
+        Encoded {
+            Objects.requireNonNull(privateKey);
+            Objects.requireNonNull(publicKey);
+        }
+    }
+
     private final PrivateKey privateKey;
     private final X509Certificate certificate;
 
@@ -30,6 +43,25 @@ public final class Identity {
             return new Identity(generator.generateKeyPair());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK cannot make a P-256 key", e);
+        }
+    }
+
+    /** With the private key. */
+    public byte[] encode() {
+        return Json.encode(
+                new Encoded(privateKey.getEncoded(), certificate.getPublicKey().getEncoded()));
+    }
+
+    /** @throws IllegalArgumentException unless {@link #encode} made it */
+    public static Identity decode(byte[] encoded) {
+        Encoded keys = Json.decode(encoded, Encoded.class).orElseThrow(() -> new IllegalArgumentException("not a key"));
+        try {
+            var factory = KeyFactory.getInstance("EC");
+            return new Identity(new KeyPair(
+                    factory.generatePublic(new X509EncodedKeySpec(keys.publicKey())),
+                    factory.generatePrivate(new PKCS8EncodedKeySpec(keys.privateKey()))));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("not a key", e);
         }
     }
 

@@ -1,7 +1,6 @@
 package lamplighter.protocol.agent.lease;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +59,9 @@ public final class Vouching {
     private final ShortLease shortLease;
     private final WitnessChooser chooser;
     private final TreeMap<Long, Request> requests = new TreeMap<>();
+    private Settings fleetSettings = Settings.DEFAULT;
     private Settings settings = Settings.DEFAULT;
+    private boolean standsDown;
     private long counter;
     private boolean ticking;
     private LocalTick ticked = LocalTick.LONG_AGO;
@@ -72,6 +73,18 @@ public final class Vouching {
     /** Every copy of an unsettled beat names the same term, so that a hiccup in an outage cannot end a ride-out. */
     private @Nullable OpenTerm unsettled;
 
+    /** What those two beats let the box ride on: their own term, or for one that gives its witnesses up, the term before. */
+    private @Nullable OpenTerm acknowledgedRide;
+
+    private @Nullable OpenTerm unsettledRide;
+    /** When their first copies were sent. */
+    private LocalTick acknowledgedAt = LocalTick.LONG_AGO;
+
+    private LocalTick unsettledAt = LocalTick.LONG_AGO;
+    /** Whether a beat has landed since the chosen term lost a witness. */
+    private boolean lossHasLasted;
+
+    private final Set<String> awaitingBeat = new LinkedHashSet<>();
     private boolean beating;
     /** The terms of every beat since the last that the lease ran on. Empty if one of them does not ride out. */
     private final Set<OpenTerm> ridden = new LinkedHashSet<>();
@@ -84,10 +97,32 @@ public final class Vouching {
     }
 
     public void follow(Settings next) {
-        settings = next;
-        if (next.witness() && !ticking) {
+        fleetSettings = next;
+        settings = standsDown ? next.withWitness(false) : next;
+        if (settings.witness() && !ticking) {
             tick(context.now());
         }
+    }
+
+    /** While it does, it acts as if witnesses were off, so that another process need take over no term. */
+    public void standDown(boolean value) {
+        standsDown = value;
+        follow(fleetSettings);
+        review();
+        beatIfUrgent();
+    }
+
+    public boolean hasStoodDown() {
+        return standsDown && open().isEmpty();
+    }
+
+    /** Terms and requests are numbered from it, so it must never fall within an incarnation. */
+    public long counter() {
+        return counter;
+    }
+
+    public void countFrom(long earlier) {
+        counter = Math.max(counter, earlier);
     }
 
     /** The term for a beat that is about to be sent. */
@@ -95,20 +130,43 @@ public final class Vouching {
         if (!beating) {
             beating = true;
             unsettled = chosen == null || chosen.quorumUntil().isBefore(host.promised()) ? stillGood() : chosen;
-            if (!ridesOut(unsettled)) {
+            unsettledAt = context.now();
+            // An outage may have begun already, and the witnesses may only have stalled.
+            unsettledRide =
+                    unsettled == null && settings.rideOut() && ridesOut(acknowledged) ? acknowledged : unsettled;
+            if (!ridesOut(unsettledRide)) {
                 ridden.clear();
             } else if (!ridden.isEmpty()) {
-                present(unsettled).forEach(ridden::add);
+                present(unsettledRide).forEach(ridden::add);
             }
         }
-        return unsettled == null ? null : unsettled.id;
+        return unsettled != null ? unsettled.id : unsettledRide == null ? null : unsettledRide.id.forRidingOnly();
+    }
+
+    /** That witness is to hear when a beat has landed. */
+    public void beatWanted(String edge) {
+        awaitingBeat.add(edge);
+        if (!beating) {
+            host.beatSoon();
+        }
     }
 
     public void beatLanded(long sequence) {
         acknowledged = unsettled;
         acknowledgedBeat = sequence;
+        acknowledgedRide = unsettledRide;
+        acknowledgedAt = unsettledAt;
         unsettled = null;
+        unsettledRide = null;
         beating = false;
+        lossHasLasted = chosen != null && !chosen.lost().isEmpty();
+        awaitingBeat.forEach(edge -> host.send(edge, new ToEdge.BeatLanded()));
+        awaitingBeat.clear();
+        if (acknowledged != null) {
+            ask(
+                    open(),
+                    context.now()); // A beat that no witness has heard of must be dated by the store's whole seconds.
+        }
         beatIfUrgent();
     }
 
@@ -118,8 +176,8 @@ public final class Vouching {
      */
     public void leaseRuns() {
         ridden.clear();
-        if (ridesOut(acknowledged) && (!beating || ridesOut(unsettled))) {
-            present(acknowledged, unsettled).forEach(ridden::add);
+        if (ridesOut(acknowledgedRide) && (!beating || ridesOut(unsettledRide))) {
+            present(acknowledgedRide, unsettledRide).forEach(ridden::add);
         }
     }
 
@@ -130,10 +188,10 @@ public final class Vouching {
                 .reduce(withinHorizon(beatsAllow), LocalTick::orEarlier);
     }
 
-    /** Until when the box may serve whatever the age of its beat. */
+    /** Until when the box may serve though its beat's lease is over. */
     public LocalTick ridesUntil() {
         return withinHorizon(ridden.stream()
-                .map(OpenTerm::allUntil)
+                .map(term -> term.ridesUntil().orEarlier(acknowledgedAt.plus(Timings.surely(term.id.ride()))))
                 .reduce(LocalTick::orEarlier)
                 .orElse(LocalTick.LONG_AGO));
     }
@@ -146,7 +204,7 @@ public final class Vouching {
         for (OpenTerm term : open()) {
             if (term.id.number() == vouch.term()) {
                 LocalTick before = term.quorumUntil();
-                term.vouched(edge, request.sent());
+                term.vouched(edge, request.sent(), vouch.lineup());
                 if (term.equals(chosen) && before.isBefore(term.quorumUntil())) {
                     shortLease.observe(context.now().since(request.due()), context.now());
                 }
@@ -181,11 +239,8 @@ public final class Vouching {
     /** While the acknowledged term holds, its successor waits for the next beat: a lost edge then costs no request. */
     private void beatIfUrgent() {
         boolean canName = chosen != null && !chosen.quorumUntil().isBefore(host.promised());
-        boolean tooShort = canName
-                && chosen != null
-                && acknowledged != null
-                && acknowledged.id.leaseMillis() < chosen.id.leaseMillis();
-        if (!beating && (tooShort || (stillGood() == null && (acknowledged != null || canName)))) {
+        boolean outdated = canName && chosen != null && acknowledged != null && acknowledged.isOutdatedBy(chosen);
+        if (!beating && (outdated || (stillGood() == null && (acknowledgedRide != null || canName)))) {
             host.beatSoon();
         }
     }
@@ -197,15 +252,8 @@ public final class Vouching {
         Duration period = open.stream()
                 .map(term -> term.id.lease().dividedBy(ShortLease.REQUESTS_PER_LEASE))
                 .reduce(LONGEST_PERIOD, Spans::min);
-        requests.put(++counter, new Request(due, ticked));
-        if (requests.size() > REQUESTS_KEPT) {
-            requests.pollFirstEntry();
-        }
-        for (OpenTerm term : open) {
-            term.asked(period);
-            var request = new ToEdge.VouchRequest(term.id.number(), counter, term.id.leaseMillis(), acknowledgedBeat);
-            term.id.edges().forEach(edge -> host.send(edge, request));
-        }
+        open.forEach(term -> term.asked(period));
+        ask(open, due);
         host.vouched();
         beatIfUrgent();
         ticking = settings.witness() || !open.isEmpty();
@@ -215,9 +263,23 @@ public final class Vouching {
         }
     }
 
+    private void ask(List<OpenTerm> open, LocalTick due) {
+        requests.put(++counter, new Request(due, context.now()));
+        if (requests.size() > REQUESTS_KEPT) {
+            requests.pollFirstEntry();
+        }
+        long oldest = open.stream().mapToLong(term -> term.id.number()).min().orElse(0);
+        for (OpenTerm term : open) {
+            var request = new ToEdge.VouchRequest(
+                    term.id.number(), counter, term.id.leaseMillis(), acknowledgedBeat, term.changedLineup(), oldest);
+            term.seated().forEach(edge -> host.send(edge, request));
+        }
+    }
+
     /** Gives up terms that fail, and opens a candidate if a better term is to be had. */
     private void review() {
         present(candidate, chosen).forEach(term -> term.lost().forEach(chooser::avoid));
+        ridden.stream().filter(OpenTerm::hasVacancy).forEach(this::fillSeat);
         if (candidate != null && (!settings.witness() || !candidate.lost().isEmpty())) {
             candidate = null;
         }
@@ -226,22 +288,35 @@ public final class Vouching {
                     Event.WITNESS_DROPPED,
                     settings.witness()
                             ? "its witnesses stopped vouching: " + String.join(", ", chosen.lost())
-                            : settings.witness() ? "its apps take too long to freeze" : "witnessed leases are off");
+                            : "witnessed leases are off");
             chosen = null;
             host.quorumLost();
         }
         if (candidate != null || !settings.witness()) {
             return;
         }
-        List<String> kept = new ArrayList<>(chosen == null ? List.of() : chosen.id.edges());
-        kept.removeAll(chosen == null ? List.of() : chosen.lost());
-        List<String> edges = chooser.choose(host.edges(), kept);
-        long lease = wantedLease().toMillis();
-        if (!edges.isEmpty()
-                && (chosen == null
-                        || !chosen.id.equals(new WitnessTerm(chosen.id.number(), edges, lease, settings.rideOut())))) {
-            candidate = new OpenTerm(new WitnessTerm(++counter, edges, lease, settings.rideOut()));
+        List<String> edges = chooser.choose(host.edges(), chosen == null ? List.of() : chosen.seated());
+        // A term of two has no seat to spare. If an outage has begun, the box would have to ride on it to the end.
+        boolean tooSoon = chosen != null
+                && ridesOut(chosen)
+                && !lossHasLasted
+                && edges.size() >= chosen.id.toRide()
+                && edges.size() < chosen.seated().size();
+        if (!edges.isEmpty() && !tooSoon && (chosen == null || !chosen.id.equals(wanted(chosen.id.number(), edges)))) {
+            candidate = new OpenTerm(wanted(++counter, edges));
         }
+    }
+
+    private void fillSeat(OpenTerm term) {
+        term.lost().forEach(chooser::avoid);
+        chooser.choose(host.edges(), term.seated()).stream()
+                .filter(edge -> !term.seated().contains(edge))
+                .findFirst()
+                .ifPresent(term::propose);
+    }
+
+    private WitnessTerm wanted(long number, List<String> edges) {
+        return new WitnessTerm(number, edges, wantedLease(), settings.ride());
     }
 
     private Duration wantedLease() {
@@ -249,7 +324,7 @@ public final class Vouching {
     }
 
     private List<OpenTerm> open() {
-        return Stream.concat(present(acknowledged, unsettled, chosen, candidate), ridden.stream())
+        return Stream.concat(present(acknowledgedRide, unsettledRide, chosen, candidate), ridden.stream())
                 .distinct()
                 .toList();
     }

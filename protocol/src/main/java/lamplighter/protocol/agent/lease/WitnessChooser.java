@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +35,9 @@ final class WitnessChooser {
     /** @param present the witnesses that it has, which stay unless another edge adds a pool */
     List<String> choose(List<ToBox.Hello> linked, List<String> present) {
         avoided.values().removeIf(since -> context.elapsed(since, AVOIDED_FOR));
-        List<ToBox.Hello> edges = new ArrayList<>(linked);
+        var newest = new LinkedHashMap<String, ToBox.Hello>(); // An edge that is being replaced has two links.
+        linked.forEach(edge -> newest.put(edge.edgeName(), edge));
+        List<ToBox.Hello> edges = new ArrayList<>(newest.values());
         edges.removeIf(edge -> avoided.containsKey(edge.edge()));
         Collections.shuffle(edges, context.random());
         edges.sort(comparing(edge -> !present.contains(edge.edge())));

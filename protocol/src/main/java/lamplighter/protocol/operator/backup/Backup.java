@@ -84,7 +84,7 @@ public final class Backup {
                                             writer.rows(last.rowsIn(page).toList()));
                             return writer.finish(new Manifest.Fleet(
                                     began,
-                                    roster.mayHaveRiders()
+                                    roster.longestRide().isPositive()
                                             ? null
                                             : session.rosters().storeNow(),
                                     RosterChoices.of(roster),

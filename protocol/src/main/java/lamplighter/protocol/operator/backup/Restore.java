@@ -14,6 +14,7 @@ import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.recovery.Rebuild;
 import lamplighter.protocol.operator.recovery.Recovery;
 import lamplighter.protocol.operator.recovery.Replacement;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.recovery.SettledRows;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.SavedState;
@@ -41,12 +42,12 @@ public final class Restore implements Replacement {
     }
 
     public static CompletableFuture<Result> run(
-            Context context, Archive archive, boolean noneCutOff, Progress progress) {
-        return Futures.done().thenCompose(_ -> of(archive, progress).run(context, noneCutOff, progress));
+            Context context, Archive archive, RiderPolicy policy, Progress progress) {
+        return Futures.done().thenCompose(_ -> of(archive, progress).run(context, policy, progress));
     }
 
-    public CompletableFuture<Result> run(Context context, boolean noneCutOff, Progress progress) {
-        return Recovery.replacing(context, this, noneCutOff, progress)
+    public CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
+        return Recovery.replacing(context, this, policy, progress)
                 .thenApply(recovery -> new Result(backup.fleet().at(), recovery));
     }
 

@@ -134,11 +134,21 @@ final class BeatFence {
         return beat.incarnation().equals(barred.get(beat.profile().box()));
     }
 
+    /** After {@link #barAndWait}, whose wait counts towards it. */
+    CompletableFuture<Void> waitOutRides(Duration longest) {
+        Duration rest = Timings.waitFor(longest).minus(WAIT);
+        return rest.isPositive() ? waitOut("Waiting out the rides", rest) : Futures.done();
+    }
+
     private CompletableFuture<Void> waitOutLeases() {
+        return waitOut("Waiting out the leases", WAIT);
+    }
+
+    private CompletableFuture<Void> waitOut(String step, Duration span) {
         LocalTick began = context.now();
         return Futures.until(context, Duration.ofMillis(500), () -> {
-            progress.update("Waiting out the leases", context.now().since(began).toSeconds(), WAIT.toSeconds());
-            return halt.confirm().thenApply(_ -> context.elapsed(began, WAIT));
+            progress.update(step, context.now().since(began).toSeconds(), span.toSeconds());
+            return halt.confirm().thenApply(_ -> context.elapsed(began, span));
         });
     }
 

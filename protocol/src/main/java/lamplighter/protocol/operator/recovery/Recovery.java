@@ -72,15 +72,13 @@ public final class Recovery {
         losses = new LossReport(context);
     }
 
-    /** @param noneCutOff the operator's word that no box is riding out an outage, cut off with all its witnesses */
-    public static CompletableFuture<Result> run(Context context, boolean noneCutOff, Progress progress) {
-        return Session.once(context, session -> new Recovery(session, Optional.empty(), progress).run(noneCutOff));
+    public static CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
+        return Session.once(context, session -> new Recovery(session, Optional.empty(), progress).run(policy));
     }
 
     public static CompletableFuture<Result> replacing(
-            Context context, Replacement replacement, boolean noneCutOff, Progress progress) {
-        return Session.once(
-                context, session -> new Recovery(session, Optional.of(replacement), progress).run(noneCutOff));
+            Context context, Replacement replacement, RiderPolicy policy, Progress progress) {
+        return Session.once(context, session -> new Recovery(session, Optional.of(replacement), progress).run(policy));
     }
 
     /** Call it once the operator has been told of the result. Until then, later recoveries repeat its losses. */
@@ -96,16 +94,18 @@ public final class Recovery {
     }
 
     /** Riders are first looked for before the halt, so that most refusals change nothing. None leaves a cluster in an empty bucket. */
-    private CompletableFuture<Result> run(boolean noneCutOff) {
-        var riders = new RiderCheck(session, replacement);
+    private CompletableFuture<Result> run(RiderPolicy policy) {
+        var riders = new RiderCheck(session, replacement, policy);
+        boolean noneCutOff = policy.longestRide().isZero();
         return readCluster()
-                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.refuseOnAnySign())
+                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.readSigns())
                 .thenCompose(_ -> halt.impose())
                 .thenCompose(_ -> fence.barAndWait())
-                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.refuseUnlessRuledOut(halt.written()))
+                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.weighEvidence(halt.written()))
                 .thenCompose(_ -> findOrWriteCluster())
                 // Without the cluster object, the roster could not be read until now.
-                .thenCompose(_ -> noneCutOff ? session.refreshRoster() : riders.refuseOnAnySign())
+                .thenCompose(_ -> noneCutOff ? session.refreshRoster() : riders.readSigns())
+                .thenCompose(_ -> fence.waitOutRides(riders.longestRide()))
                 .thenCompose(_ -> fence.seal())
                 .thenCompose(_ -> findChoices())
                 .thenCompose(_ -> halt.claim(roster(0, 0), session.rosters().storeNow()))

@@ -15,7 +15,7 @@ import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Testimony;
 
 /**
- * Comes before ride-out is turned on in a running fleet. It leaves a sign in the roster, and waits. So by the time that a box can ride, every
+ * Comes before ride-out is turned on or lengthened in a running fleet. It leaves a sign in the roster, and waits. So by the time that a box can ride that long, every
  * copy of the bucket either has the sign or is too old to count as evidence in a {@link RiderCheck}.
  */
 public final class RideNotice {
@@ -23,11 +23,11 @@ public final class RideNotice {
 
     private RideNotice() {}
 
-    public static CompletableFuture<Void> give(Context context, Progress progress) {
+    public static CompletableFuture<Void> give(Context context, Duration ride, Progress progress) {
         return Session.once(
                 context,
                 session -> session.roster()
-                        .thenCompose(_ -> session.amendRoster(_ -> Optional.of(Change.announcingRideOut())))
+                        .thenCompose(_ -> session.amendRoster(_ -> Optional.of(Change.announcingRide(ride.toMillis()))))
                         .thenCompose(_ -> {
                             LocalTick began = context.now();
                             return Futures.until(session.context(), Duration.ofSeconds(1), () -> {

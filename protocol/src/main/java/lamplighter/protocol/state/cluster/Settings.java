@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param orphanWaitMillis how long edges hold a request that arrives for a known orphan
  * @param retryReads whether a GET or HEAD that a dead box left unanswered goes to the next owner
  * @param witnessLeaseMillis the least short lease, or 0 for the usual one
+ * @param rideMillis the bound on a ride, or 0 for the longest
  * @param secretKey the public key that new secrets are sealed to
  */
 public record Settings(
@@ -34,13 +35,19 @@ public record Settings(
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         long witnessLeaseMillis,
-        // Serves reads through an outage of any length. Off, because a box that dies with all its witnesses then
-        // needs an operator. Turn it on where one is on call. See journal/riding-out.md.
+        // Serves reads through a long outage. Off, because a box that dies with most of its witnesses then stays dark
+        // until its ride is over. Turn it on where edges run in three pools. See journal/riding-out.md.
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean rideOut,
 
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long rideMillis,
+
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String secretKey) {
-    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false, 0, false, null);
+    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false, 0, false, 0, null);
+
+    /** Part of the bucket's format, so that it holds for every backup and copy, however old. */
+    public static final Duration LONGEST_RIDE = Duration.ofHours(24);
 
     /** A pause of 3 s, the commonest event of a year, is then no death. */
     public static final Duration USUAL_WITNESS_LEASE = Duration.ofMillis(3500);
@@ -68,6 +75,10 @@ public record Settings(
                         || witnessLeaseMillis > LONGEST_WITNESS_LEASE.toMillis())) {
             throw new IllegalArgumentException("witness-lease must be auto, or from 500ms to 10s");
         }
+        if (rideMillis != 0
+                && (rideMillis < Timings.SHORTEST_LEASE.toMillis() || rideMillis > LONGEST_RIDE.toMillis())) {
+            throw new IllegalArgumentException("ride-out must be on, off, or from 2s to 24h");
+        }
         if (orphanWaitMillis < 0 || orphanWaitMillis > LONGEST_ORPHAN_WAIT_MILLIS) {
             throw new IllegalArgumentException("orphan-wait must be from 0s to 60s");
         }
@@ -79,7 +90,16 @@ public record Settings(
 
     public Settings withWitnessLeaseMillis(long value) {
         return new Settings(
-                leaseMillis, budget, rebalance, witness, orphanWaitMillis, retryReads, value, rideOut, secretKey);
+                leaseMillis,
+                budget,
+                rebalance,
+                witness,
+                orphanWaitMillis,
+                retryReads,
+                value,
+                rideOut,
+                rideMillis,
+                secretKey);
     }
 
     public Settings withSecretKey(@Nullable String value) {
@@ -92,10 +112,21 @@ public record Settings(
                 retryReads,
                 witnessLeaseMillis,
                 rideOut,
+                rideMillis,
                 value);
     }
 
+    /** For how long after its last beat a box may serve on its witnesses' word. Zero if ride-out is off. */
+    public Duration ride() {
+        return !rideOut ? Duration.ZERO : rideMillis == 0 ? LONGEST_RIDE : Duration.ofMillis(rideMillis);
+    }
+
     public Settings withRideOut(boolean value) {
+        return withRide(value ? LONGEST_RIDE : Duration.ZERO);
+    }
+
+    public Settings withRide(Duration value) {
+        long millis = value.equals(LONGEST_RIDE) ? 0 : value.toMillis();
         return new Settings(
                 leaseMillis,
                 budget,
@@ -104,7 +135,8 @@ public record Settings(
                 orphanWaitMillis,
                 retryReads,
                 witnessLeaseMillis,
-                value,
+                !value.isZero(),
+                millis,
                 secretKey);
     }
 
@@ -118,6 +150,7 @@ public record Settings(
                 retryReads,
                 witnessLeaseMillis,
                 rideOut,
+                rideMillis,
                 secretKey);
     }
 
@@ -131,6 +164,7 @@ public record Settings(
                 retryReads,
                 witnessLeaseMillis,
                 rideOut,
+                rideMillis,
                 secretKey);
     }
 
@@ -144,6 +178,7 @@ public record Settings(
                 retryReads,
                 witnessLeaseMillis,
                 rideOut,
+                rideMillis,
                 secretKey);
     }
 
@@ -158,12 +193,22 @@ public record Settings(
                 retryReads,
                 witnessLeaseMillis,
                 rideOut && value,
+                rideMillis,
                 secretKey);
     }
 
     public Settings withOrphanWaitMillis(long value) {
         return new Settings(
-                leaseMillis, budget, rebalance, witness, value, retryReads, witnessLeaseMillis, rideOut, secretKey);
+                leaseMillis,
+                budget,
+                rebalance,
+                witness,
+                value,
+                retryReads,
+                witnessLeaseMillis,
+                rideOut,
+                rideMillis,
+                secretKey);
     }
 
     public Settings withRetryReads(boolean value) {
@@ -176,6 +221,7 @@ public record Settings(
                 value,
                 witnessLeaseMillis,
                 rideOut,
+                rideMillis,
                 secretKey);
     }
 }

@@ -5,18 +5,16 @@ import java.util.List;
 
 /**
  * The edges whose vouches a box needs, as its beats name them. Any {@link #toServe} of them and any {@link #toSeal} have
- * one in common, and an edge that has withdrawn never vouches again. So a box that can be sealed has stopped.
+ * one in common, as have any {@link #toRide} and any {@link #toEndRide}. A witness that has withdrawn never vouches again.
  *
  * @param number rises within an incarnation
- * @param edges one run of each: an edge that restarts has forgotten its vouches, and takes another name
+ * @param edges by their names as witnesses: an edge that may have forgotten a withdrawal takes another
  * @param leaseMillis the short lease: for how long each vouch counts
- * @param ridesOut whether the box goes on serving past its beat's lease while all of them vouch
+ * @param rideMillis for how long after sending this beat the box may serve on vouches alone, or 0
+ * @param onlyToRide whether it needs no vouches while this beat's own lease runs
  */
-public record WitnessTerm(long number, List<String> edges, long leaseMillis, boolean ridesOut) {
+public record WitnessTerm(long number, List<String> edges, long leaseMillis, long rideMillis, boolean onlyToRide) {
     public static final int MOST_EDGES = 3;
-
-    /** For a box whose beat is lost: it may be riding on any edges, so none can say that it has stopped. */
-    public static final WitnessTerm UNKNOWN = new WitnessTerm(0, List.of("unknown"), 0, true);
 
     public WitnessTerm {
         edges = List.copyOf(edges);
@@ -25,16 +23,51 @@ public record WitnessTerm(long number, List<String> edges, long leaseMillis, boo
         }
     }
 
-    /** One edge alone never condemns a box that has another. */
+    public WitnessTerm(long number, List<String> edges, Duration lease, Duration ride) {
+        this(number, edges, lease.toMillis(), ride.toMillis(), false);
+    }
+
+    /** For a box whose beat is lost: it may be riding on any edges, so none can say that it has stopped. */
+    public static WitnessTerm unknown(Duration ride) {
+        return new WitnessTerm(0, List.of("unknown"), Duration.ZERO, ride);
+    }
+
+    /** A majority, so one edge alone never condemns a box that has another. */
     public int toSeal() {
-        return Math.min(2, edges.size());
+        return edges.size() / 2 + 1;
     }
 
     public int toServe() {
         return edges.size() - toSeal() + 1;
     }
 
+    /** A majority too, so a site that is lost with one witness is known to have stopped. */
+    public int toRide() {
+        return toSeal();
+    }
+
+    public int toEndRide() {
+        return edges.size() - toRide() + 1;
+    }
+
     public Duration lease() {
         return Duration.ofMillis(leaseMillis);
+    }
+
+    public boolean ridesOut() {
+        return rideMillis > 0;
+    }
+
+    public Duration ride() {
+        return Duration.ofMillis(rideMillis);
+    }
+
+    public WitnessTerm forRidingOnly() {
+        return new WitnessTerm(number, edges, leaseMillis, rideMillis, true);
+    }
+
+    /** With what is left of the ride once its beat is that old. */
+    public WitnessTerm after(Duration age) {
+        return new WitnessTerm(number, edges, leaseMillis, Math.max(0, rideMillis - age.toMillis()), onlyToRide);
     }
 }

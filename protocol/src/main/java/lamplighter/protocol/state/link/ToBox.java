@@ -3,6 +3,8 @@ package lamplighter.protocol.state.link;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import lamplighter.protocol.state.cluster.Lineup;
+import org.jspecify.annotations.Nullable;
 
 /** What an edge says to a box. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -10,6 +12,7 @@ import java.util.List;
     @JsonSubTypes.Type(ToBox.Hello.class),
     @JsonSubTypes.Type(ToBox.Hint.class),
     @JsonSubTypes.Type(ToBox.Vouch.class),
+    @JsonSubTypes.Type(ToBox.BeatQuery.class),
     @JsonSubTypes.Type(ToBox.Silent.class),
     @JsonSubTypes.Type(ToBox.Withdrawal.class),
     @JsonSubTypes.Type(ToBox.CatalogQuery.class),
@@ -61,8 +64,15 @@ public sealed interface ToBox {
     /** The last message on a link: the edge has read a roster that the box has left. */
     record Dropped() implements ToBox {}
 
-    /** A witness's answer to a {@link ToEdge.VouchRequest}. */
-    record Vouch(long term, long serial) implements ToBox {}
+    /**
+     * A witness's answer to a {@link ToEdge.VouchRequest}.
+     *
+     * @param lineup the version of the term's lineup that it has saved
+     */
+    record Vouch(long term, long serial, int lineup) implements ToBox {}
+
+    /** From a witness that is about to withdraw from another box: asks for a beat, and a {@link ToEdge.BeatLanded}. */
+    record BeatQuery() implements ToBox {}
 
     /** To a warden: that box has asked the sender for no vouch in half its short lease. Only a hint. */
     record Silent(String box) implements ToBox {}
@@ -71,6 +81,12 @@ public sealed interface ToBox {
      * To a warden: the sender's last vouch for that term has run out, and it will never give another.
      *
      * @param beat the sequence of a beat that had landed before that vouch was asked for, or 0
+     * @param lineup the newest that the sender vouched under, or null for the one that the beat names
      */
-    record Withdrawal(String box, String incarnation, long term, long beat) implements ToBox {}
+    record Withdrawal(
+            String box,
+            String incarnation,
+            long term,
+            long beat,
+            @Nullable Lineup lineup) implements ToBox {}
 }

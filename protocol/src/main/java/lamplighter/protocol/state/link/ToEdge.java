@@ -6,7 +6,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.protocol.state.beat.Usage;
+import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.DamageReport;
+import org.jspecify.annotations.Nullable;
 
 /** What a box says to an edge. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -16,6 +18,7 @@ import lamplighter.protocol.state.roster.DamageReport;
     @JsonSubTypes.Type(ToEdge.Use.class),
     @JsonSubTypes.Type(ToEdge.VouchRequest.class),
     @JsonSubTypes.Type(ToEdge.Revocation.class),
+    @JsonSubTypes.Type(ToEdge.BeatLanded.class),
     @JsonSubTypes.Type(ToEdge.Damage.class)
 })
 public sealed interface ToEdge {
@@ -56,15 +59,33 @@ public sealed interface ToEdge {
     /** Asks whether the edge reaches the box. The answer is a {@link ToBox.Hint} with its last serial, which needs no word. */
     record Ping() implements ToEdge {}
 
+    /** What concerns the edge as a witness. */
+    sealed interface ForWitness extends ToEdge {}
+
     /**
      * Asks the edge not to withdraw from this term for that long.
      *
      * @param beat the sequence of the box's last acknowledged beat
+     * @param lineup the term's newest, or null for the one that beats name
+     * @param oldestTerm the box has closed all earlier ones
      */
-    record VouchRequest(long term, long serial, long leaseMillis, long beat) implements ToEdge {}
+    record VouchRequest(
+            long term,
+            long serial,
+            long leaseMillis,
+            long beat,
+            @Nullable Lineup lineup,
+            long oldestTerm) implements ForWitness {}
 
-    /** From a warden: asks the edge to withdraw from a term of another box, which would otherwise ride on. */
-    record Revocation(String box, String incarnation, long term) implements ToEdge {}
+    /**
+     * From a warden: asks the edge to withdraw from a term of another box, which would otherwise ride on.
+     *
+     * @param epoch one by which that box had been admitted
+     */
+    record Revocation(String box, String incarnation, long epoch, long term, long leaseMillis) implements ForWitness {}
+
+    /** The answer to a {@link ToBox.BeatQuery}. */
+    record BeatLanded() implements ForWitness {}
 
     /** The box has found that the bucket went backwards, and is about to hang up. */
     record Damage(DamageReport report) implements ToEdge {}

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param floor if present, the roster starts afresh, and every generation claimed from now on exceeds this
  * @param blanks of the slots that this change opens
  * @param standbys pairs of a slot and its entry in {@link Roster#standbys}
- * @param rideNotice present if ride-out is about to be turned on
+ * @param rideNotice a longer ride that is about to be set, in milliseconds
  * @param classes slots, and their class from now on
  */
 public record Change(
@@ -38,7 +38,7 @@ public record Change(
         @Nullable InitialBindings blanks,
         int @Nullable [] standbys,
         @Nullable ColdStart start,
-        @Nullable Boolean rideNotice,
+        @Nullable Long rideNotice,
         @Nullable List<SlotClasses.Group> classes) {
 
     public static final Change NONE =
@@ -80,8 +80,8 @@ public record Change(
         return new Change(null, null, null, null, null, null, null, settings, null, null, null, null, null, null, null);
     }
 
-    public static Change announcingRideOut() {
-        return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, true, null);
+    public static Change announcingRide(long millis) {
+        return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, millis, null);
     }
 
     public static Change halting(String reason) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A member that has left the roster: in which epoch, when, and why.
  *
  * @param crashed whether it went silent or its agent died, unlike one that was shut down or evicted
- * @param mayRideOn if present, nothing proves yet that it has stopped serving on this term, and no heir may wake its apps
+ * @param mayRideOn if present, nothing proves yet that it has stopped serving on this term, and no heir may wake its apps.
+ *     Its ride counts from this departure.
  */
 public record Departure(
         int number,

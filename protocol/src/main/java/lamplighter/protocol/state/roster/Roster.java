@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Settings;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param blanks null once one of those slots has had a second heir, or been amended
  * @param standbys for each slot whose heir has gone silent, the number of the member that is next in line. It is negated
  *     once an earlier standby has gone silent too, and any box may then take the slot. Null while there are none.
- * @param riders how many members had been admitted when {@code ride-out} was last announced or turned off, if it ever was
+ * @param riders null unless a ride has been announced, shortened or turned off
  * @param heirChanges null until a slot has had an heir
  * @param start the last one; null before the first
  * @param classes which apps each slot is for
@@ -54,13 +55,16 @@ public record Roster(
         @Nullable
         SlotTable standbys,
 
-        @Nullable Integer riders,
+        @Nullable Riders riders,
         @Nullable HeirChanges heirChanges,
         @Nullable ColdStart start,
         SlotClasses classes) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
+
+    /** That many of the first members may ride for that long, whatever the setting says now. */
+    public record Riders(int admissions, long rideMillis) {}
 
     /** What a node knows before its first read. */
     public static final Roster EMPTY = new Roster(
@@ -102,9 +106,9 @@ public record Roster(
         return Math.max(floor, start == null ? 0 : start.generations());
     }
 
-    /** Whether ride-out has been on, or announced, since the last recovery. */
-    public boolean mayHaveRiders() {
-        return settings.rideOut() || !unconfirmed().isEmpty() || riders != null;
+    /** The longest that has been set or announced since the last recovery. */
+    public Duration longestRide() {
+        return Spans.max(settings.ride(), Duration.ofMillis(riders == null ? 0 : riders.rideMillis));
     }
 
     public int slots() {
@@ -240,9 +244,9 @@ public record Roster(
         return forgotten || departure(incarnation) != null;
     }
 
-    /** Whether the member may ride out an outage. One that has lost the bucket does not hear that this was turned off. */
-    public boolean mayRide(Member member) {
-        return settings.rideOut() || (riders != null && member.number() <= riders);
+    /** A box that has lost the bucket does not hear that rides were shortened. */
+    public Duration longestRideOf(Member member) {
+        return riders != null && member.number() <= riders.admissions ? longestRide() : settings.ride();
     }
 
     /** The boxes that have left, and may still be riding out an outage with their witnesses. */

@@ -19,7 +19,7 @@ final class RosterEdit {
     private Settings settings;
     private @Nullable String halt;
     private int admissions;
-    private @Nullable Integer riders;
+    private Roster.@Nullable Riders riders;
     private @Nullable HeirChanges heirChanges;
     private @Nullable ColdStart coldStart;
     private @Nullable List<Member> members;
@@ -101,10 +101,11 @@ final class RosterEdit {
             });
             drained = names;
         }
-        boolean rodeOut = settings.rideOut() && change.floor() == null;
+        long rode = change.floor() == null ? settings.ride().toMillis() : 0;
         settings = Objects.requireNonNullElse(change.settings(), settings);
-        if ((rodeOut && !settings.rideOut()) || change.rideNotice() != null) {
-            riders = admissions;
+        long longest = Math.max(rode, Objects.requireNonNullElse(change.rideNotice(), 0L));
+        if (longest > settings.ride().toMillis()) {
+            riders = new Roster.Riders(admissions, Math.max(longest, riders == null ? 0 : riders.rideMillis()));
         }
         halt = halt == null ? change.halt() : halt;
         return this;

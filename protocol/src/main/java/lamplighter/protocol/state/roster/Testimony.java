@@ -10,18 +10,19 @@ import org.jspecify.annotations.Nullable;
  * What running boxes know of a fleet whose bucket may have forgotten it, for {@code recover}. They write it while the fleet is halted.
  *
  * @param generations as in {@link Roster#generations}
- * @param noRidersAt a box that had followed the roster until then knew of no box that may ride out an outage. In the store's milliseconds, or 0.
+ * @param rideMillis as in {@link Roster#longestRide}
+ * @param knownAt until when the box that says so had followed the roster. In the store's milliseconds, or 0.
  */
-public record Testimony(long generations, long noRidersAt) {
+public record Testimony(long generations, long rideMillis, long knownAt) {
     public static final String KEY = RosterHead.SNAPSHOTS + "testimony";
 
-    /** For how long it stays true that no box rides, since turning ride-out on takes this long. */
+    /** For how long the bound on rides stays true, since raising it takes this long. */
     public static final Duration HOLDS_FOR = Duration.ofSeconds(25);
 
     /** It says nothing if the object is missing or corrupt. */
     public static Testimony in(GetResult.@Nullable Found found) {
         return Optional.ofNullable(found)
                 .flatMap(object -> Json.decode(object.body(), Testimony.class))
-                .orElse(new Testimony(0, 0));
+                .orElse(new Testimony(0, 0, 0));
     }
 }

@@ -119,9 +119,10 @@ public final class BeatTable {
     WitnessTerm lostTerm(@Nullable Member member, @Nullable Beat older) {
         WitnessTerm named = older == null ? null : older.witnesses();
         Roster roster = follower.roster();
-        boolean mayRide = (named != null && named.ridesOut())
-                || (member == null ? roster.settings().rideOut() : roster.mayRide(member));
-        return mayRide ? WitnessTerm.UNKNOWN : null;
+        Duration ride = Spans.max(
+                named == null ? Duration.ZERO : named.ride(),
+                member == null ? roster.settings().ride() : roster.longestRideOf(member));
+        return ride.isZero() ? null : WitnessTerm.unknown(ride);
     }
 
     Collection<ObservedBeat> all() {

@@ -92,17 +92,15 @@ public final class MembershipDiff {
 
     private @Nullable WitnessTerm mayRideOn(Beat beat, Member member) {
         if (beat.incarnation().equals(member.incarnation())) {
-            return beat.witnesses();
+            return beat.witnesses() == null ? null : beat.witnesses().after(beat.lease());
         }
         return beat.follows().contains(member.incarnation()) ? null : table.lostTerm(member, null);
     }
 
-    /** By the word of one of its witnesses, who are asked for it, or of its own agent, which has joined anew. */
+    /** Its own agent says so by joining anew. */
     private boolean hasStopped(Departure gone) {
-        WitnessTerm term = requireNonNull(gone.mayRideOn());
-        withdrawals.revoke(gone.box(), gone.incarnation(), term);
         Beat successor = table.lastRead(gone.box());
-        return withdrawals.anyFrom(gone.incarnation(), term)
+        return withdrawals.hasStopped(gone, requireNonNull(gone.mayRideOn()))
                 || (successor != null && successor.follows().contains(gone.incarnation()));
     }
 

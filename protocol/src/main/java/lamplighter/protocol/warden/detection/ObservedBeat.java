@@ -104,6 +104,7 @@ final class ObservedBeat {
         Beat beat = silentTo.isEmpty() || !isRead() ? null : beat();
         WitnessTerm term = beat == null ? null : beat.witnesses();
         return term != null
+                && !term.onlyToRide()
                 && term.edges().stream()
                                 .map(edge -> silentTo.getOrDefault(edge, LocalTick.LONG_AGO))
                                 .filter(at -> now.isBefore(at.plus(term.lease()).plus(Timings.BEAT_SLACK)))

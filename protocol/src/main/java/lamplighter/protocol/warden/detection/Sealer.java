@@ -63,9 +63,7 @@ public final class Sealer {
                             scanner.read(observed);
                         }
                     }
-                    case SealRule.Revoke(WitnessTerm term) ->
-                        withdrawals.revoke(
-                                observed.box, requireNonNull(observed.beat()).incarnation(), term);
+                    case SealRule.Revoke(WitnessTerm term) -> withdrawals.revoke(requireNonNull(observed.beat()), term);
                     case SealRule.Seal seal -> {
                         if (seal.witnessed() || !table.spares(observed)) {
                             seal(observed, requireNonNull(observed.beat()), seal);

@@ -94,7 +94,7 @@ class AppCommandsTest {
         cluster.powerOff(lost);
         world.runFor(Duration.ofSeconds(1));
         Beat last = Beat.decode(world.body(Beat.key(lost))).orElseThrow();
-        var term = new WitnessTerm(1, List.of("edge"), 3500, true);
+        var term = new WitnessTerm(1, List.of("edge"), 3500, 86_400_000, false);
         Beat riding = Beat.standIn(last.incarnation(), last.profile(), last.state(), last.admitted(), term);
         world.store(Beat.key(lost), riding.replacing(null).body());
         world.runFor(Duration.ofMinutes(1));

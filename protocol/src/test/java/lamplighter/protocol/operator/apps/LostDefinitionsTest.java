@@ -15,6 +15,7 @@ import lamplighter.protocol.operator.backup.Backup;
 import lamplighter.protocol.operator.backup.LostStateRestore;
 import lamplighter.protocol.operator.backup.Restore;
 import lamplighter.protocol.operator.recovery.LostApps;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
@@ -104,7 +105,7 @@ class LostDefinitionsTest extends DefinedFleet {
         world.await(deploy);
         stopFleet();
 
-        world.await(Restore.run(cluster.context, archive, false, Progress.NONE));
+        world.await(Restore.run(cluster.context, archive, RiderPolicy.USUAL, Progress.NONE));
 
         cluster.startBoxes("c");
         assertThat(List.of(onBox(SHOP), onBox("new.example"))).containsExactly(definition, newcomer);

@@ -16,6 +16,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
@@ -168,7 +169,7 @@ class BackupTest {
             TestCluster other = emptyBucket();
             TestWorld.Machine interrupted = other.world.machine("interrupted");
             other.world.takeCalls();
-            var first = Restore.run(interrupted.context(), archive, true, Progress.NONE);
+            var first = Restore.run(interrupted.context(), archive, RiderPolicy.NONE_CUT_OFF, Progress.NONE);
             long[] left = {writes};
             other.world.runUntil(() -> {
                 left[0] -= other.world.takeCalls().stream()
@@ -194,7 +195,7 @@ class BackupTest {
         backUp();
         commitAll("later");
         slow.hold("put " + Binding.key(1));
-        var stalled = Restore.run(slow.context(), archive, false, Progress.NONE);
+        var stalled = Restore.run(slow.context(), archive, RiderPolicy.USUAL, Progress.NONE);
         world.runUntil(slow::holdsAny);
 
         assertThatThrownBy(cluster::recover).hasMessageContaining("a restore has not finished");
@@ -248,7 +249,11 @@ class BackupTest {
 
     private Recovery.Result restore(TestCluster into) {
         return into.world
-                .await(Restore.run(into.context, archive, !into.equals(cluster), Progress.NONE))
+                .await(Restore.run(
+                        into.context,
+                        archive,
+                        into.equals(cluster) ? RiderPolicy.USUAL : RiderPolicy.NONE_CUT_OFF,
+                        Progress.NONE))
                 .recovery();
     }
 

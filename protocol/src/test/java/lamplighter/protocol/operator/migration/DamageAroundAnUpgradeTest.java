@@ -17,6 +17,7 @@ import lamplighter.protocol.operator.backup.Backup;
 import lamplighter.protocol.operator.backup.LostStateRestore;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.FormerLife;
 import lamplighter.protocol.state.cluster.Cluster;
@@ -78,7 +79,7 @@ class DamageAroundAnUpgradeTest {
         old.restore();
         world.keys("").stream().filter(key -> key.matches(lostKeys)).forEach(world::erase);
 
-        world.await(Recovery.run(old.command(), true, Progress.NONE));
+        world.await(Recovery.run(old.command(), RiderPolicy.NONE_CUT_OFF, Progress.NONE));
 
         assertThat(old.contents().states()).containsEntry("shop", count(3));
     }
@@ -194,7 +195,7 @@ class DamageAroundAnUpgradeTest {
     private static void assertAllRefuse(OldBucket bucket, String advice) {
         TestWorld world = bucket.world;
         world.takeCalls();
-        assertThatThrownBy(() -> world.await(Recovery.run(bucket.command(), true, Progress.NONE)))
+        assertThatThrownBy(() -> world.await(Recovery.run(bucket.command(), RiderPolicy.NONE_CUT_OFF, Progress.NONE)))
                 .hasMessageContaining(advice);
         assertThatThrownBy(bucket::restore).hasMessageContaining(advice);
         assertThatThrownBy(() -> world.await(Init.run(bucket.command(), 4))).hasMessageContaining(advice);

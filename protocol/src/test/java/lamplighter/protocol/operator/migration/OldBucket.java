@@ -33,6 +33,7 @@ import lamplighter.protocol.operator.backup.ArchiveInMemory;
 import lamplighter.protocol.operator.backup.Backup;
 import lamplighter.protocol.operator.backup.Restore;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -104,7 +105,7 @@ final class OldBucket {
     }
 
     void restore() {
-        world.await(Restore.run(command(), archive, true, Progress.NONE));
+        world.await(Restore.run(command(), archive, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
     }
 
     boolean isCommitted() {

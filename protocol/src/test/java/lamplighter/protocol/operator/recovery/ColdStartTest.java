@@ -46,7 +46,7 @@ class ColdStartTest {
         assertThatThrownBy(cluster::recover)
                 .as("a box that started on the copy vouches for nothing")
                 .hasMessageContaining("--none-cut-off");
-        world.await(Recovery.run(cluster.context, true, Progress.NONE));
+        world.await(Recovery.run(cluster.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
         assertThat(cluster.state(SHOP)).isEqualTo("orders");
     }
 

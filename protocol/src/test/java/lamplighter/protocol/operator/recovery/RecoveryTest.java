@@ -172,7 +172,7 @@ class RecoveryTest {
         restore.run();
         world.runFor(Duration.ofSeconds(3));
 
-        var recovery = Recovery.run(cluster.context, false, Progress.NONE);
+        var recovery = Recovery.run(cluster.context, RiderPolicy.USUAL, Progress.NONE);
         world.runFor(Duration.ofSeconds(3));
         cluster.launchBox("test", "late");
         world.await(recovery);
@@ -283,7 +283,7 @@ class RecoveryTest {
         var slots = new TreeMap<String, byte[]>();
         world.keys("apps/").forEach(key -> slots.put(key, world.body(key)));
         world.keys("").forEach(world::erase);
-        world.await(Recovery.run(cluster.context, true, Progress.NONE));
+        world.await(Recovery.run(cluster.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
         slots.forEach(world::store);
     }
 
@@ -321,7 +321,7 @@ class RecoveryTest {
 
     @Test
     void soDoesOneFromJustBeforeRideOutWasTurnedOn() {
-        world.await(RideNotice.give(cluster.context, Progress.NONE));
+        world.await(RideNotice.give(cluster.context, Settings.LONGEST_RIDE, Progress.NONE));
         List.of("a", "b").forEach(cluster::powerOff);
 
         assertThatThrownBy(cluster::recover).hasMessageContainingAll("ride-out is on, or has been", "--none-cut-off");
@@ -340,7 +340,7 @@ class RecoveryTest {
     }
 
     private void turnRideOutOn() {
-        world.await(RideNotice.give(cluster.context, Progress.NONE));
+        world.await(RideNotice.give(cluster.context, Settings.LONGEST_RIDE, Progress.NONE));
         world.await(ClusterSettings.set(
                 cluster.context, settings -> settings.withWitness(true).withRideOut(true)));
     }
@@ -349,7 +349,7 @@ class RecoveryTest {
     void settingsSurviveAndAnInterruptedRecoveryIsFinishedByTheNext() {
         world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
         TestWorld.Machine interrupted = world.machine("interrupted");
-        var _ = Recovery.run(interrupted.context(), false, Progress.NONE);
+        var _ = Recovery.run(interrupted.context(), RiderPolicy.USUAL, Progress.NONE);
         world.runFor(Duration.ofSeconds(10));
         interrupted.kill();
         assertThat(cluster.status().roster().halt()).contains("has not finished");
@@ -415,7 +415,7 @@ class RecoveryTest {
     @Test
     void aBeatThatRidesOutStopsARecoveryThoughRideOutIsOff() {
         var profile = new Profile("cut-off", "pool", "cut-off:1", "key", 1, "test");
-        var term = new WitnessTerm(1, List.of("edge"), 3500, true);
+        var term = new WitnessTerm(1, List.of("edge"), 3500, 86_400_000, false);
         world.store(
                 Beat.key("cut-off"),
                 Beat.standIn("rider", profile, BoxState.SERVING, 1, term)
@@ -434,7 +434,7 @@ class RecoveryTest {
 
         assertThat(untouched
                         .world
-                        .await(Recovery.run(untouched.context, true, Progress.NONE))
+                        .await(Recovery.run(untouched.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE))
                         .losses())
                 .isEmpty();
     }
@@ -446,7 +446,7 @@ class RecoveryTest {
         world.keys("").forEach(world::erase);
 
         assertThatThrownBy(cluster::recover).hasMessageContainingAll("lost its settings", "--none-cut-off");
-        assertThat(world.await(Recovery.run(cluster.context, true, Progress.NONE))
+        assertThat(world.await(Recovery.run(cluster.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE))
                         .losses())
                 .anyMatch(loss -> loss.contains("at their defaults"));
     }
@@ -456,7 +456,7 @@ class RecoveryTest {
         List.of("a", "b").forEach(cluster::powerOff);
         List.of("apps/5", CatalogHead.KEY, CatalogHead.COPY_KEY).forEach(world::erase);
         TestWorld.Machine interrupted = world.machine("interrupted");
-        var _ = Recovery.run(interrupted.context(), false, Progress.NONE);
+        var _ = Recovery.run(interrupted.context(), RiderPolicy.USUAL, Progress.NONE);
         world.runUntil(() -> !world.keys(CatalogHead.KEY).isEmpty());
         interrupted.kill();
 

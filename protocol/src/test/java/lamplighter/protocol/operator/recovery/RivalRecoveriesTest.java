@@ -34,9 +34,9 @@ class RivalRecoveriesTest {
         cluster.add(SHOP, null);
         cluster.startBoxes("a");
         cluster.commit(SHOP, "orders");
-        loser = Recovery.run(first.context(), false, Progress.NONE);
+        loser = Recovery.run(first.context(), RiderPolicy.USUAL, Progress.NONE);
         world.runFor(Duration.ofSeconds(2));
-        winner = Recovery.run(second.context(), false, Progress.NONE);
+        winner = Recovery.run(second.context(), RiderPolicy.USUAL, Progress.NONE);
         world.runFor(Duration.ofSeconds(5));
     }
 

@@ -2,9 +2,11 @@ package lamplighter.simulator.check;
 
 import static lamplighter.simulator.kernel.World.seconds;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.cluster.WitnessTerm;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.simulator.fleet.SimulatedFleet;
@@ -16,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * that is truly older than the lease it stated; a seal is final; and only a sealed beat gives way to a new incarnation.
  */
 final class BeatingBoxLives extends Checker {
-    private record Withdrawn(String edge, String incarnation, long term) {}
+    private record Term(String incarnation, long number) {}
 
-    private final Set<Withdrawn> withdrawals = new HashSet<>();
+    /** By edge. */
+    private final Map<Term, Map<String, ToBox.Withdrawal>> withdrawals = new HashMap<>();
 
     BeatingBoxLives(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
@@ -44,16 +47,22 @@ final class BeatingBoxLives extends Checker {
 
     @Override
     public void withdrew(String edge, ToBox.Withdrawal withdrawal) {
-        withdrawals.add(new Withdrawn(edge, withdrawal.incarnation(), withdrawal.term()));
+        withdrawals
+                .computeIfAbsent(new Term(withdrawal.incarnation(), withdrawal.term()), _ -> new HashMap<>())
+                .putIfAbsent(edge, withdrawal);
     }
 
     private void checkAge(Uplink writer, IncarnationHistory life) {
         Beat last = life.lastBeat();
         WitnessTerm term = last.witnesses();
         boolean withdrawn = term != null
-                && term.edges().stream()
-                                .filter(edge ->
-                                        withdrawals.contains(new Withdrawn(edge, last.incarnation(), term.number())))
+                && withdrawals.getOrDefault(new Term(last.incarnation(), term.number()), Map.of()).entrySet().stream()
+                                .map(said -> Objects.requireNonNullElse(
+                                                said.getValue().lineup(), Lineup.first(term))
+                                        .edges()
+                                        .indexOf(said.getKey()))
+                                .filter(seat -> seat >= 0)
+                                .distinct()
                                 .count()
                         >= Math.min(2, term.edges().size());
         long lease = withdrawn ? life.shortestLease() : last.lease().toNanos();

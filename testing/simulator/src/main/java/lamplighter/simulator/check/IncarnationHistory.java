@@ -58,7 +58,9 @@ public final class IncarnationHistory {
     /** The least time for which its last beat must stand before a seal. */
     long shortestLease() {
         WitnessTerm witness = lastBeat.witnesses();
-        long millis = Math.min(lastBeat.leaseMillis(), witness == null ? Long.MAX_VALUE : witness.leaseMillis());
+        long millis = Math.min(
+                lastBeat.leaseMillis(),
+                witness == null || witness.onlyToRide() ? Long.MAX_VALUE : witness.leaseMillis());
         return millis * Timeline.MILLISECOND;
     }
 

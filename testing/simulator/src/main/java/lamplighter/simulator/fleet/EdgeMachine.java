@@ -15,6 +15,7 @@ import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.routing.ControlPlane;
+import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.Routing;
@@ -23,6 +24,7 @@ import lamplighter.protocol.state.link.Refusal;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.simulator.kernel.VirtualProcess;
+import org.jspecify.annotations.Nullable;
 
 /** An edge: the shipped {@link ControlPlane}, and a model of the proxy around it. */
 public final class EdgeMachine extends Machine {
@@ -34,11 +36,13 @@ public final class EdgeMachine extends Machine {
     private ControlPlane control;
     private HostChanges changes;
     private final HeldRequests held = new HeldRequests(20_000, Duration.ofSeconds(25));
-    private int runs;
+    private final @Nullable VirtualDisk disk;
+    private int keys;
     private int linksOpened;
 
     EdgeMachine(SimulatedFleet fleet, String name, String pool) {
         super(fleet, name, pool);
+        disk = fleet.edgesHaveDisks() ? new VirtualDisk() : null;
         startProcess();
     }
 
@@ -68,6 +72,14 @@ public final class EdgeMachine extends Machine {
     public void kill() {
         super.kill();
         resetSockets();
+    }
+
+    @Override
+    public void powerOff() {
+        super.powerOff();
+        if (disk != null) {
+            disk.loseMark();
+        }
     }
 
     /** What a load balancer would learn from its {@code /readyz}. */
@@ -132,7 +144,7 @@ public final class EdgeMachine extends Machine {
 
     private void startProcess() {
         process = spawn(name());
-        var profile = new EdgeProfile(name(), pool(), name() + "#" + ++runs);
+        var profile = new EdgeProfile(name(), pool(), name() + "#" + (disk == null ? ++keys : keys));
         Links links = (member, listener) -> {
             linksOpened++;
             return new Connection(
@@ -143,7 +155,12 @@ public final class EdgeMachine extends Machine {
                     .edgeSide();
         };
         context = contextOf(process);
-        control = new ControlPlane(context, profile, links, new Upstreams());
+        control = new ControlPlane(
+                context,
+                profile,
+                links,
+                new Upstreams(),
+                disk == null ? new EdgeDisk.None(context.uniqueId()) : disk.mount(context));
         process.execute(control::start);
         changes = new HostChanges(context, new Orders(context, control::tellOwner));
         process.execute(new CatalogMaintenance(context, control.catalog(), changes)::start);

@@ -28,6 +28,7 @@ import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.hosts.Permits;
 import lamplighter.protocol.operator.recovery.LostApps;
 import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Settings;
@@ -219,10 +220,11 @@ public final class Operator {
     private void recoverAgain(Consumer<Command> meddle) {
         int covered = recoveriesWanted;
         BackupFolder folder = beingRestored;
-        boolean noneCutOff = !fleet.spec().settings().rideOut();
+        Duration ride = fleet.spec().settings().ride(); // Nobody sets a longer one.
+        RiderPolicy riders = new RiderPolicy(ride, RiderPolicy.USUAL.patience());
         Command command = folder == null
-                ? run("recover", context -> Recovery.run(context, noneCutOff, Progress.NONE))
-                : run("restore", context -> Restore.run(context, folder, noneCutOff, Progress.NONE));
+                ? run("recover", context -> Recovery.run(context, riders, Progress.NONE))
+                : run("restore", context -> Restore.run(context, folder, riders, Progress.NONE));
         meddle.accept(command);
         command.then(succeeded -> {
             if (succeeded && covered == recoveriesWanted) {

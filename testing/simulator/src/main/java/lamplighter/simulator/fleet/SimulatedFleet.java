@@ -32,6 +32,7 @@ public final class SimulatedFleet {
     private final Map<String, AppCost> costs = new HashMap<>();
     private Workload workload = Workload.FREE;
     private boolean harmIsOver;
+    private boolean edgesHaveDisks;
     private long count;
     private int largestState = AppState.LEAST_BYTES;
 
@@ -152,6 +153,15 @@ public final class SimulatedFleet {
     /** From now on commits have up to that many bytes, and at least half as many. A few large ones need pages. */
     public void setLargestState(int bytes) {
         largestState = bytes;
+    }
+
+    /** Edges that are added from now on have a {@code --data}. */
+    public void giveEdgesDisks() {
+        edgesHaveDisks = true;
+    }
+
+    boolean edgesHaveDisks() {
+        return edgesHaveDisks;
     }
 
     /** Before any box is added. */

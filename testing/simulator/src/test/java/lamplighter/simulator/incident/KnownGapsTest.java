@@ -109,22 +109,6 @@ class KnownGapsTest extends Incident {
         runWatchedBy("DeathKnownIn45", 30);
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K25-box-lost-with-its-witnesses.md", withExceptions = Gap.class)
-    void aRidingBoxThatDiesWithItsWitnessesIsReplacedWithoutAnOperator() {
-        open(6, 3, 1, RIDING);
-        runFor(10);
-        BoxMachine dead = owner();
-        dead.powerOff();
-        fleet.edges().forEach(Machine::powerOff);
-        runFor(5);
-        fleet.edges().forEach(Machine::start);
-        runFor(55);
-
-        assertThat(owner()).isNotEqualTo(dead);
-        demand(get() instanceof Answer.Served, "it is served within 60 s");
-    }
-
     /** By chance it takes thousands of spells, so one box is given that luck. */
     @Test
     @ExpectedToFail(value = "journal/bugs/F55-throttled-writes-seal-live-boxes.md", withExceptions = Gap.class)
@@ -187,21 +171,6 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/K33-gaps-in-a-ride-out.md", withExceptions = Gap.class)
-    void aRideOutOutlastsOneEdgeOfThree() {
-        open(6, 3, 1, RIDING);
-        runFor(10);
-        fleet.store().goAway(FOR_GOOD, true);
-        runFor(30);
-        assertThat(serves(owner())).isTrue();
-        fleet.edges().getLast().kill();
-        fleet.edges().getLast().start();
-        runFor(30);
-
-        demand(serves(owner()), "reads are served through an outage");
-    }
-
-    @Test
     @ExpectedToFail(value = "journal/bugs/F243-unanswered-claim-keeps-a-slot-dark.md", withExceptions = Gap.class)
     void aClaimThatLandsUnansweredIsServedThoughItsBoxCannotReadItBack() {
         open(3, 1);
@@ -238,20 +207,6 @@ class KnownGapsTest extends Incident {
         runUntil(() -> !serves(stuck));
 
         demand(within(120, () -> fleet.boxes().stream().anyMatch(this::serves)), "some box serves it again");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F250-fast-date-leaves-a-riders-orphans-dark.md", withExceptions = Gap.class)
-    void aRidingBoxIsReplacedBehindABalancerWhoseClockIsFast() {
-        open(6, 3, 1, RIDING);
-        fleet.store().table().setDateAhead(seconds(30));
-        runFor(30);
-        BoxMachine dead = owner();
-        dead.powerOff();
-        runFor(60);
-
-        assertThat(owner()).isNotEqualTo(dead);
-        demand(get() instanceof Answer.Served, "it is served within 60 s");
     }
 
     /** A warden of 0.4.0 clears them, and they are named again. */

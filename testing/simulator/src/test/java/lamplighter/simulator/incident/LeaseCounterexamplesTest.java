@@ -34,7 +34,7 @@ class LeaseCounterexamplesTest extends Incident {
     void vouchesForANewTermDoNotReviveABeatThatNamesTheOldOne() {
         open(5, 1, 1, WITNESSED);
         BoxMachine box = owner();
-        fleet.boxes().forEach(each -> each.uplink().delayRequests("put beats/", FOR_GOOD, seconds(12)));
+        fleet.boxes().forEach(each -> each.uplink().delayRequests("put beats/" + box.name(), FOR_GOOD, seconds(12)));
 
         box.isolate(seconds(4));
         runFor(10);

@@ -121,13 +121,13 @@ class RideOutTest extends Incident {
     }
 
     @Test
-    void aWitnessThatRestartsEndsTheRide() {
+    void twoWitnessesThatRestartWithoutTheirDisksEndTheRide() {
         BoxMachine box = openRiding();
         cutTheBucket(seconds(60));
         runFor(30);
 
-        edge().kill();
-        edge().start();
+        fleet.edges().subList(0, 2).forEach(Machine::kill);
+        fleet.edges().forEach(Machine::start);
         runFor(2);
         assertThat(serves(box)).isFalse();
 

@@ -60,16 +60,17 @@ class WitnessQuorumTest extends Incident {
         assertThat(count(Event.SEALED_BY_WITNESS)).isZero();
     }
 
-    @Test
-    void aBlipOfTheWholeNetworkSealsNobody() {
-        openWithAPlainOwner(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBlipOfTheWholeNetworkSealsNobody(boolean sparesOneBox) {
+        BoxMachine plain = openWithAPlainOwner(3);
 
-        fleet.boxes().forEach(box -> {
+        (sparesOneBox ? allBut(plain) : fleet.boxes()).forEach(box -> {
             box.isolate(seconds(1.6));
             box.uplink().cut(seconds(1.6));
         });
         runFor(30);
-        assertThat(count(Event.WITNESS_WITHDREW)).isPositive();
+        assertThat(count(Event.WITNESS_WITHDREW) > 0).isEqualTo(sparesOneBox);
         assertThat(count(Event.SEALED_BY_WITNESS) + count(Event.SEALED)).isZero();
     }
 

@@ -1,0 +1,130 @@
+package lamplighter.edge.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import lamplighter.node.DurableFiles;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.routing.EdgeDisk;
+import lamplighter.transport.tls.Identity;
+
+/**
+ * An edge's {@code --data}. One process at a time writes it and is its witness. The next may start and serve meanwhile, as when
+ * the last one is still draining, and takes over when that one closes it.
+ */
+public final class EdgeData implements EdgeDisk, Closeable {
+    static final String LOCK = "edge.lock";
+
+    private static final System.Logger LOG = System.getLogger(EdgeData.class.getName());
+
+    private final Executor protocolThread;
+    private final FileChannel lock;
+    private final boolean wasFree;
+    private final Identity identity;
+    private final LedgerFile ledger;
+    private final boolean isLocked;
+    private final Optional<String> inherited;
+    private final String witness;
+
+    EdgeData(Path folder, String edge, Path memory, Executor protocolThread, String newName) throws IOException {
+        this.protocolThread = protocolThread;
+        lock = FileChannel.open(Files.createDirectories(folder).resolve(LOCK), CREATE, WRITE);
+        wasFree = lock.tryLock() != null;
+        // By name, since a folder may be copied to make another edge.
+        Path key = folder.resolve(edge + ".key");
+        if (!wasFree && !Files.exists(key)) {
+            throw new IOException("another edge is using it");
+        }
+        identity = identityIn(key);
+        ledger = new LedgerFile(folder, edge, memory);
+        isLocked = wasFree && ledger.tryLock();
+        inherited = ledger.read().map(LedgerFile.Stored::witness);
+        witness = inherited.orElse(newName);
+    }
+
+    public static EdgeData in(Path folder, String edge, Context context) throws IOException {
+        try {
+            return new EdgeData(folder, edge, Path.of("/dev/shm"), context.scheduler(), context.uniqueId());
+        } catch (IOException e) {
+            throw new IOException(
+                    "cannot use --data " + folder + ": " + (e.getClass() == IOException.class ? e.getMessage() : e));
+        }
+    }
+
+    public Identity identity() {
+        return identity;
+    }
+
+    @Override
+    public String name() {
+        return witness;
+    }
+
+    @Override
+    public void open(Consumer<Optional<byte[]>> opened) {
+        Thread.ofPlatform().name("data-lock").daemon().start(() -> {
+            try {
+                if (!wasFree) {
+                    var _ = lock.lock();
+                }
+                if (!isLocked) {
+                    ledger.lock();
+                }
+                Optional<byte[]> saved = (inherited.isEmpty() ? Optional.<LedgerFile.Stored>empty() : ledger.read())
+                        .filter(stored -> stored.witness().equals(witness))
+                        .map(stored -> stored.ledger().getBytes(UTF_8));
+                if (saved.isPresent() != inherited.isPresent()) {
+                    throw new IOException("the ledger in --data was lost while this edge started; start it again");
+                }
+                protocolThread.execute(() -> opened.accept(saved));
+            } catch (ClosedChannelException _) {
+                // The edge has stopped.
+            } catch (IOException e) {
+                protocolThread.execute(() -> {
+                    throw new UncheckedIOException(e);
+                });
+            }
+        });
+    }
+
+    @Override
+    public boolean isClosed() {
+        return !lock.isOpen();
+    }
+
+    @Override
+    public void save(byte[] contents, Runnable saved) {
+        ledger.save(new LedgerFile.Stored(witness, new String(contents, UTF_8)), protocolThread, saved);
+    }
+
+    @Override
+    public void close() throws IOException {
+        ledger.close();
+        lock.close();
+    }
+
+    private static Identity identityIn(Path key) throws IOException {
+        if (Files.exists(key)) {
+            try {
+                return Identity.decode(Files.readAllBytes(key));
+            } catch (IllegalArgumentException _) {
+                LOG.log(Level.WARNING, key + " is corrupt. Boxes will accept the new key only through the bucket");
+            }
+        }
+        var identity = Identity.generate();
+        DurableFiles.replace(key, identity.encode());
+        return identity;
+    }
+}

@@ -1,0 +1,46 @@
+package lamplighter.simulator.fleet;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.routing.EdgeDisk;
+import org.jspecify.annotations.Nullable;
+
+/** An edge's {@code --data}. A write takes time, and is lost if the process ends first. */
+public final class VirtualDisk {
+    private static final Duration WRITE = Duration.ofMillis(10);
+
+    private @Nullable String witness;
+    private byte @Nullable [] ledger;
+
+    /** As after a reboot or a restore: nothing shows that the ledger is the latest. */
+    void loseMark() {
+        witness = null;
+        ledger = null;
+    }
+
+    EdgeDisk mount(Context process) {
+        String name = witness == null ? process.uniqueId() : witness;
+        return new EdgeDisk() {
+            @Override
+            public String name() {
+                return name;
+            }
+
+            @Override
+            public void open(Consumer<Optional<byte[]>> opened) {
+                opened.accept(Optional.ofNullable(ledger));
+            }
+
+            @Override
+            public void save(byte[] contents, Runnable saved) {
+                process.after(process.jitter(WRITE), () -> {
+                    witness = name;
+                    ledger = contents;
+                    process.scheduler().execute(saved);
+                });
+            }
+        };
+    }
+}
