@@ -61,3 +61,12 @@ Each row is a first run of fresh seeds, on the code of its moment. A seed costs 
 
 Scripted incidents found one more. An app that committed in the first seconds of an outage was put to sleep when idle, and could not start again until the bucket was back.
 Five cases of `RideOutTest` had passed only because their app happened not to commit then.
+
+The four seeds that were left open:
+
+| seed | cause | fix |
+|---|---|---|
+| 3002497 | A box had picked an open slot under one heir. Its timer fired under the next, while its own claim was on its way, so it took itself for that heir's stand-in and kept the slot. | A pick holds only for the heir under which it was made. |
+| 3005885 | A start that is killed asks for a quarter more next time. That margin alone kept the app out for good. | Where only the margin is lacking, it is tried without. Each such try works, or raises the least that it asks for. |
+| 3006395 | The checker. It read `always-on` from a run's version, though the key holds at once, and so expected an always-on app to give way. | It reads what is stored. |
+| 3005632 | The checker. It did not count a version that shared its write with the next as one to roll back to. | It does. |

@@ -61,7 +61,7 @@ final class Condition {
                     BoxState.PROBATION, "it has kept crashing, or was cut off or slow, and earns no apps for a while");
         } else if (behind) {
             return now(BoxState.PROBATION, "its calls to the bucket are too slow for the slots that it has to claim");
-        } else if (standing.untried()) {
+        } else if (standing.untried() || strikes.awaitsComparison()) {
             return now(BoxState.UNTRIED, "it earns no apps until the edges have reached it");
         }
         return now(BoxState.SERVING, "nothing is wrong with it");

@@ -123,7 +123,7 @@ final class Incarnation {
         vouching = keeper.vouching;
         composer = new BeatComposer(context, id, profile, vacancy, follower, lease);
         reachability = new Reachability(context, beatWriter, lease, follower);
-        strikes = new Strikes(context, vacancy.strikes());
+        strikes = new Strikes(context, vacancy.strikes(), vacancy.since());
         condition = new Condition(context, strikes);
         this.warden = warden;
     }
@@ -280,7 +280,7 @@ final class Incarnation {
     private final class ForBeatWriter implements BeatWriter.Body {
         @Override
         public Beat compose(long sequence) {
-            strikes.review(lease.runsOnBeats());
+            strikes.review(lease.runsOnBeats(), follower.roster(), self != null);
             return composer.compose(
                     sequence,
                     self,

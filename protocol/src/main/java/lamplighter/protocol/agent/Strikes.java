@@ -3,6 +3,7 @@ package lamplighter.protocol.agent;
 import java.time.Duration;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.roster.Roster;
 
 /**
  * Keeps slots from a box that keeps crashing or being sealed. Each beat states the strikes, and a crash adds one.
@@ -12,6 +13,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
  * </pre>
  *
  * A box may be sound for just as long as it has no apps. So each time that it fails after a probation, the next is twice as long.
+ * But it is blamed only by comparison (rule 20): if no box has outlived its last incarnation, the fault was everybody's.
  */
 final class Strikes {
     private static final int FOR_PROBATION = 2;
@@ -23,19 +25,28 @@ final class Strikes {
     private static final Duration FORGIVEN_AFTER = Duration.ofMinutes(5);
 
     private final Context context;
+    private final long since;
+    private boolean compared;
     private int count;
     private boolean onProbation;
     private LocalTick steadySince;
 
-    Strikes(Context context, int count) {
+    /** @param since the epoch that admitted the last incarnation */
+    Strikes(Context context, int count, long since) {
         this.context = context;
+        this.since = since;
         this.count = count;
         onProbation = count >= FOR_PROBATION;
         steadySince = context.now();
     }
 
     /** Before each beat. */
-    void review(boolean leaseRuns) {
+    void review(boolean leaseRuns, Roster roster, boolean admitted) {
+        compared = admitted; // Until then, the roster may still have those that died with it.
+        if (onProbation && roster.members().stream().noneMatch(member -> member.admitted() <= since)) {
+            onProbation = false;
+            count = FOR_PROBATION - 1;
+        }
         if (!leaseRuns) {
             steadySince = context.now();
         } else if (onProbation && context.elapsed(steadySince, probation())) {
@@ -46,8 +57,12 @@ final class Strikes {
         }
     }
 
+    boolean awaitsComparison() {
+        return onProbation && !compared;
+    }
+
     boolean isOnProbation() {
-        return onProbation;
+        return onProbation && compared;
     }
 
     int stated() {

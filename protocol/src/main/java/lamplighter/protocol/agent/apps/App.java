@@ -582,6 +582,10 @@ final class App {
         return footprint.neededBytes(versions.next());
     }
 
+    long leastBytes() {
+        return footprint.leastBytes(versions.next());
+    }
+
     /** 0 if that is not known. */
     long heldBytes() {
         Start start = start();

@@ -32,7 +32,7 @@ final class Footprint {
     private Resources remembered = Resources.NONE;
 
     private long peakInStart;
-    private long leastForStart;
+    private long reachedInVain;
     private Duration startCpu = Duration.ZERO;
     private RunUsage last = RunUsage.UNKNOWN;
     private LocalTick sampledAt = LocalTick.LONG_AGO;
@@ -82,7 +82,7 @@ final class Footprint {
     void started(Start start, RunUsage usage, LocalTick now) {
 
         peakInStart = Math.max(start.peakBytes(), usage.memoryBytes());
-        leastForStart = 0;
+        reachedInVain = 0;
         startCpu = usage.cpu();
         last = usage;
         sampledAt = now;
@@ -109,7 +109,7 @@ final class Footprint {
 
     /** The kernel may have killed it for memory, so the next is given more than this one reached. */
     void startWasInterrupted(long peakBytes) {
-        leastForStart = Math.max(leastForStart, peakBytes + peakBytes / 4);
+        reachedInVain = Math.max(reachedInVain, peakBytes);
     }
 
     /** The next run will probably grow as this one did. But what this one leaked must not keep that one out. */
@@ -129,9 +129,14 @@ final class Footprint {
 
     /** What its next run is expected to take, or 0 if nobody knows. */
     long neededBytes(Definition definition) {
+        return Math.max(reachedInVain + reachedInVain / 4, leastBytes(definition));
+    }
+
+    /** The same with no margin for a start that was cut short. */
+    long leastBytes(Definition definition) {
         long measured = Math.max(peakInStart, heldBytes());
         return Math.max(
-                leastForStart, measured > 0 ? measured : unmeasured(definition).mebibytes() << 20);
+                reachedInVain, measured > 0 ? measured : unmeasured(definition).mebibytes() << 20);
     }
 
     Resources uses(Definition definition) {

@@ -75,7 +75,13 @@ final class Room {
         }
 
         Verdict admit(App app) {
-            long need = needOf(app);
+            Verdict verdict = admit(app, needOf(app));
+            // A margin is only a guess. Each try without it either works or raises the least.
+            boolean lacksOnlyMargin = app.leastBytes() < free && free < app.neededBytes();
+            return verdict == Verdict.NO_ROOM && lacksOnlyMargin ? admit(app, free) : verdict;
+        }
+
+        private Verdict admit(App app, long need) {
             // One that is only restarting may be as tight as it was. Alone, it may have whatever there is.
             long lacking = awake.isEmpty() && app.neededBytes() <= machine.memoryBytes()
                     ? 0

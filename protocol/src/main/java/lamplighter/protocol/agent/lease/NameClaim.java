@@ -23,12 +23,17 @@ import org.jspecify.annotations.Nullable;
  * may be this same agent.
  */
 public final class NameClaim {
-    /** The version that the first beat replaces, and what it inherits from it. */
+    /**
+     * The version that the first beat replaces, and what it inherits from it.
+     *
+     * @param since the epoch that admitted the last incarnation, or today's if none did
+     */
     public record Vacancy(
             @Nullable ETag tag,
             List<String> follows,
             @Nullable String cause,
-            int strikes) {}
+            int strikes,
+            long since) {}
 
     private static final int FOLLOWS_KEPT = 32;
 
@@ -62,7 +67,7 @@ public final class NameClaim {
             Beat beat = found == null ? null : Beat.decode(box, found.body()).orElse(null);
             if (found == null || beat == null) {
                 // If that was a member's beat, the roster keeps the member until its longest lease is over.
-                vacate(found == null ? null : found.tag(), List.of(), null, 0);
+                vacate(found == null ? null : found.tag(), List.of(), null, 0, 0);
             } else {
                 judge(beat, found.tag());
             }
@@ -79,7 +84,7 @@ public final class NameClaim {
             if (beat.admitted() == 0) { // Otherwise its own predecessors have left the roster already.
                 follows.addAll(beat.follows());
             }
-            vacate(tag, follows, beat.cause(), strikesAfter(beat));
+            vacate(tag, follows, beat.cause(), strikesAfter(beat), beat.admitted());
         } else if (!beat.isSealed() && ownPast.contains(beat.incarnation())) {
             OwnSeal.seal(
                     context, box, beat.incarnation(), "it had stopped, and its agent started anew", false, this::look);
@@ -110,7 +115,7 @@ public final class NameClaim {
         return sealed.verdict() != null && sealed.verdict().crashed() ? sealed.strikes() + 1 : 0;
     }
 
-    private void vacate(@Nullable ETag tag, List<String> sealed, @Nullable String cause, int strikes) {
+    private void vacate(@Nullable ETag tag, List<String> sealed, @Nullable String cause, int strikes, long admitted) {
         vacant.accept(new Vacancy(
                 tag,
                 Stream.of(
@@ -121,6 +126,7 @@ public final class NameClaim {
                         .distinct()
                         .toList(),
                 cause,
-                strikes));
+                strikes,
+                admitted == 0 ? roster.get().epoch() : admitted));
     }
 }

@@ -82,9 +82,10 @@ final class OpenSlots {
     }
 
     private void pick(int slot) {
+        int heir = known.heirNumber(slot);
         context.after(context.jitter(STANDBY_FIRST), () -> {
             // An owner that is handing the slot over must not take this for a reason to keep it.
-            if (known.lacksStandby(slot) && !isHeld.test(slot)) {
+            if (known.lacksStandby(slot) && known.heirNumber(slot) == heir && !isHeld.test(slot)) {
                 standingIn.set(slot);
             }
             tryToClaim.accept(slot);

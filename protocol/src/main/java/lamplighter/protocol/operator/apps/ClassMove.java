@@ -17,7 +17,7 @@ import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.SlotClass;
 
 /**
- * Brings an app into a slot of the class that it needs. An app that is alone keeps its slot, which gets the class. Any other is
+ * Brings an app into a slot of the class that it needs. It keeps its slot only if it is alone there, and that can move no other. Otherwise it is
  * transferred, once a box has claimed the slot that it goes to. The wardens choose that box.
  *
  * <p>Each step follows from what is stored, so it may be interrupted and repeated.

@@ -131,9 +131,12 @@ public final class HostChanges {
     public CompletableFuture<Integer> slotFor(AppRow read, SlotClass wanted) {
         return writer.edit(Stream.of(read.name()), Progress.NONE, draft -> {
             Dealer dealer = draft.dealer();
-            if (!wanted.apart() && dealer.classOf(read.slot()).equals(wanted)) {
+            SlotClass now = dealer.classOf(read.slot());
+            // Another writer may be dealing an app into a shared slot, and that one must not move (rule 17).
+            boolean movesNoOther = now.apart() || now.constraint().equals(wanted.constraint());
+            if (!wanted.apart() && now.equals(wanted)) {
                 return read.slot();
-            } else if (isAsRead(draft, read) && dealer.appsIn(read.slot()) <= 1) {
+            } else if (movesNoOther && isAsRead(draft, read) && dealer.appsIn(read.slot()) <= 1) {
                 dealer.give(read.slot(), wanted);
                 return read.slot();
             }

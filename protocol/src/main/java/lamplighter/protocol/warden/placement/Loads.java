@@ -137,6 +137,10 @@ public final class Loads {
         return boxes == null ? Set.of() : boxes.keys();
     }
 
+    boolean doubts(Member member) {
+        return accusations().doubt(member.box(), of(member).starts());
+    }
+
     Accusations accusations() {
         if (accusations == null) {
             accusations = new Accusations(

@@ -90,7 +90,7 @@ public final class Placement {
             Member heir = roster.heir(slot);
             Constraint constraint = roster.classOf(slot).constraint();
             if (heir != null
-                    && (!takers.relieve(heir, constraint) || mayWait(slot, heir, constraint, fitness, loads))) {
+                    && (!takers.relieve(heir, constraint) || mayWait(slot, heir, constraint, takers, fitness, loads))) {
                 continue;
             }
             // A standby that is still fit goes first, since it may hold the slot already.
@@ -104,9 +104,13 @@ public final class Placement {
         return IntStream.concat(promoted.build(), IntStream.of(placed)).toArray();
     }
 
-    /** {@link Resettling} moves such a slot. */
-    private static boolean mayWait(int slot, Member heir, Constraint constraint, Fitness fitness, Loads loads) {
-        return fitness.leavesAtLeisure(heir) && heir.profile().meets(constraint) && loads.mayBeInUse(heir, slot);
+    /** {@link Resettling} moves such a slot, once a taker can serve it. */
+    private static boolean mayWait(
+            int slot, Member heir, Constraint constraint, Takers takers, Fitness fitness, Loads loads) {
+        return fitness.leavesAtLeisure(heir)
+                && heir.profile().meets(constraint)
+                && (loads.mayBeInUse(heir, slot)
+                        || takers.of(constraint).stream().allMatch(loads::doubts));
     }
 
     /** Pairs of each slot and the number of one of those takers. */

@@ -63,7 +63,7 @@ final class Seat {
         full = loads.isFull(member);
         Beat.Load load = loads.of(member);
         proven = load.starts().proven();
-        doubted = loads.accusations().doubt(member.box(), load.starts());
+        doubted = loads.doubts(member);
         // Places are shared out among apps, so refusals begin before all are taken. No move ends those of one app
         // alone.
         int open = load.usage().total().requests();

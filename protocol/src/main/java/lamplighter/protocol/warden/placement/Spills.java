@@ -1,5 +1,6 @@
 package lamplighter.protocol.warden.placement;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -20,6 +21,8 @@ public final class Spills {
      * An app that is broken everywhere moves this often and then stays. It still moves from a box that is in doubt to one that is proven.
      */
     public static final int MOST_MOVES = 2;
+
+    private static final String FOR_ROOM = "for want of room";
 
     private Spills() {}
 
@@ -61,35 +64,81 @@ public final class Spills {
         boolean alone = placement.roster.classOf(app.slot()).apart() || balancer.isAlone(app.app());
         var need = new Need(app.slot(), alone ? null : app.app(), cost, avoids, !app.noRoom());
 
-        List<Seat> seats = step.shares(placement.constraintOf(app.slot())).seats;
-        Predicate<Seat> wanted;
         if (app.noRoom()) {
-            // A box that had no room for it a moment ago must have plenty now. Less CPU than it asks for is better than
-            // none.
-            wanted = seat -> seat.hasRoom(
-                    cost.withCpuOfAtMost(seat.limits.milliCores() / 2),
-                    avoids.contains(seat.member.box()) ? Placement.AMPLE_ROOM : Placement.ROOM);
+            findRoom(step, balancer, placement.seatOf(owner), need, app.failedOn());
         } else {
-            wanted = _ -> app.failedOn().size() < MOST_MOVES;
+            findWorkingBox(step, balancer, placement.seatOf(owner), need, app.failedOn());
         }
-        Predicate<Seat> open = wanted.and(seat -> !app.failedOn().contains(seat.member.box()));
-        String reason = app.noRoom() ? "for want of room" : "for apps that do not start";
-        int home = app.noRoom() ? 0 : balancer.workedOn(app.slot());
-        boolean sent = (home != 0
-                        && step.send(
-                                need,
-                                box -> seats.get(box).member.number() == home && open.test(seats.get(box)),
-                                reason))
-                || step.send(need, box -> open.test(seats.get(box)), reason);
-        if (!sent && !app.noRoom() && placement.seatOf(owner).doubted) {
-            // While it has a move left, even to a box where it has failed. That may have been its own trouble, and
-            // pass; here it may never start.
-            Predicate<Seat> allowed = seat ->
-                    app.failedOn().size() < MOST_MOVES || !app.failedOn().contains(seat.member.box());
-            step.send(
-                    need,
-                    box -> seats.get(box).proven && !seats.get(box).doubted && allowed.test(seats.get(box)),
-                    reason);
+    }
+
+    private static void findRoom(Step step, Balancer balancer, Seat owner, Need need, List<String> failedOn) {
+        // A box that had no room for it a moment ago must have plenty now. Less CPU than it asks for is better than
+        // none.
+        Predicate<Seat> hasRoom = seat -> !failedOn.contains(seat.member.box())
+                && seat.hasRoom(
+                        need.cost().withCpuOfAtMost(seat.limits.milliCores() / 2),
+                        need.avoids().contains(seat.member.box()) ? Placement.AMPLE_ROOM : Placement.ROOM);
+        if (!step.send(need, hasRoom, FOR_ROOM) && !balancer.isPassedOver(owner.member)) {
+            shedNeighbours(step, balancer, owner, need);
+        }
+    }
+
+    /** For an app that no other box may take, or has a gap for. They go only where they leave plenty, so none comes back. */
+    private static void shedNeighbours(Step step, Balancer balancer, Seat owner, Need need) {
+        Placement placement = step.placement;
+        Predicate<Integer> isInItsWay = slot -> slot != need.slot() && !placement.isIdle(slot);
+        List<Need> movable = step.looseSlotsOf(owner.member)
+                .filter(isInItsWay)
+                .sorted(Comparator.comparingLong(slot -> -placement.costOf(slot).mebibytes()))
+                .map(placement::need)
+                .filter(other -> step.shares(placement.constraintOf(other.slot())).seats.stream()
+                        .anyMatch(seat -> takes(seat, owner, other)))
+                .toList();
+        Cost lacking = step.slotsOf(owner.member)
+                .filter(isInItsWay)
+                .map(placement::costOf)
+                .reduce(need.cost(), Cost::plus)
+                .minus(owner.limits);
+        // The box has said that it is full, so one app goes whatever the figures are.
+        Predicate<Cost> isEnough = freed ->
+                freed.apps() > 0 && (owner.limits.mebibytes() == 0 || freed.mebibytes() >= lacking.mebibytes());
+        if (!isEnough.test(movable.stream().map(Need::cost).reduce(Cost.NONE, Cost::plus))) {
+            return;
+        }
+        int before = step.made();
+        Cost freed = Cost.NONE;
+        for (Need other : movable) {
+            if (step.isOver() || !balancer.mayRestart() || isEnough.test(freed)) {
+                break;
+            }
+            List<Seat> seats = step.shares(placement.constraintOf(other.slot())).seats;
+            if (step.offer(other, box -> takes(seats.get(box), owner, other), FOR_ROOM)) {
+                freed = freed.plus(other.cost());
+            }
+        }
+        if (step.made() > before) {
+            balancer.relieved(owner.member);
+            balancer.passOver(owner.member);
+        }
+    }
+
+    private static boolean takes(Seat seat, Seat owner, Need neighbour) {
+        return seat != owner && !seat.doubted && seat.hasRoom(neighbour.cost(), Placement.AMPLE_ROOM);
+    }
+
+    private static void findWorkingBox(Step step, Balancer balancer, Seat owner, Need need, List<String> failedOn) {
+        String reason = "for apps that do not start";
+        boolean hasMoveLeft = failedOn.size() < MOST_MOVES;
+        Predicate<Seat> untried = seat -> !failedOn.contains(seat.member.box());
+        int home = balancer.workedOn(need.slot());
+        boolean sent = hasMoveLeft
+                && ((home != 0 && step.send(need, untried.and(seat -> seat.member.number() == home), reason))
+                        || step.send(need, untried, reason));
+        // While it has a move left, even to a box where it has failed. That may have been its own trouble, and pass;
+        // here it may never start.
+        Predicate<Seat> trusted = seat -> seat.proven && !seat.doubted && (hasMoveLeft || untried.test(seat));
+        if (!sent && owner.doubted && !step.send(need, trusted, reason)) {
+            step.sendBack(need, trusted, reason);
         }
     }
 }

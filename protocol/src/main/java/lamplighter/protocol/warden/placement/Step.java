@@ -146,7 +146,7 @@ public final class Step {
     /** Makes a move that can wait, if a box that is wanted can serve it now. */
     boolean offer(Need need, IntPredicate wanted, String reason) {
         Shares among = shares(placement.constraintOf(need.slot()));
-        int box = choose(need, candidate -> {
+        int box = choose(need, among, candidate -> {
             Seat seat = among.seats.get(candidate);
             return wanted.test(candidate)
                     && !seat.full
@@ -167,15 +167,29 @@ public final class Step {
             balancer.restarts(informed && forBalance ? need.cost().apps() : 0);
         }
         // One that is not made is still counted, so that this step's plan is the next one's.
-        move(need, box, informed ? reason : null);
+        move(need, among, box, informed ? reason : null);
         return true;
     }
 
     /** Makes a move at once. */
-    boolean send(Need need, IntPredicate wanted, String reason) {
-        int box = choose(need, wanted);
+    boolean send(Need need, Predicate<Seat> wanted, String reason) {
+        return send(need, shares(placement.constraintOf(need.slot())), wanted, reason);
+    }
+
+    /** The same, to a box that is being emptied but still serves. */
+    boolean sendBack(Need need, Predicate<Seat> wanted, String reason) {
+        Constraint constraint = placement.constraintOf(need.slot());
+        List<Member> serving = placement.roster.members().stream()
+                .filter(member -> placement.fitness.leavesAtLeisure(member)
+                        && member.profile().meets(constraint))
+                .toList();
+        return !serving.isEmpty() && send(need, placement.shares(serving, constraint, 0), wanted, reason);
+    }
+
+    private boolean send(Need need, Shares among, Predicate<Seat> wanted, String reason) {
+        int box = choose(need, among, candidate -> wanted.test(among.seats.get(candidate)));
         if (box >= 0) {
-            move(need, box, reason);
+            move(need, among, box, reason);
         }
         return box >= 0;
     }
@@ -186,15 +200,13 @@ public final class Step {
         pairs.add(slot).add(owner.number());
     }
 
-    private int choose(Need need, IntPredicate open) {
-        Shares among = shares(placement.constraintOf(need.slot()));
+    private int choose(Need need, Shares among, IntPredicate open) {
         int from = placement.roster.heirNumber(need.slot());
         choicesLeft--;
         return placement.choose(need, among, box -> among.seats.get(box).member.number() != from && open.test(box));
     }
 
-    private void move(Need need, int box, @Nullable String reason) {
-        Shares among = shares(placement.constraintOf(need.slot()));
+    private void move(Need need, Shares among, int box, @Nullable String reason) {
         Seat taker = among.seats.get(box);
         Seat giver = placement.seatOf(requireNonNull(placement.roster.heir(need.slot())));
         giver.remove(need.cost());

@@ -121,15 +121,18 @@ class SlotClassesTest {
     }
 
     @Test
-    void anAppThatIsAloneKeepsItsSlotAndAnyOtherLeavesItsNeighbours() {
+    void anAppLeavesItsSlotForItsClassEvenIfItIsAlone() {
         cluster = new TestCluster(1, 2);
         cluster.add(TestCluster.numbered("a", 3));
         cluster.startBoxes("a", "eu-1");
         cluster.commit("a0.example", "kept");
 
-        assertThat(cluster.world.await(ClassMove.steer(
-                        cluster.context, cluster.changes, app("a1.example").ref(), EUROPE)))
-                .isOne();
+        int ofTheLoneApp = cluster.world.await(ClassMove.steer(
+                cluster.context, cluster.changes, app("a1.example").ref(), EUROPE));
+        assertThat(roster().classOf(ofTheLoneApp)).isEqualTo(SlotClass.shared(EUROPE));
+        assertThat(roster().classes().isPlain(1))
+                .as("an app that is being dealt there does not move")
+                .isTrue();
         int slot = cluster.world.await(ClassMove.steer(
                 cluster.context, cluster.changes, app("a0.example").ref(), EUROPE));
 

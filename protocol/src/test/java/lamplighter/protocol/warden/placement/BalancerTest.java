@@ -9,13 +9,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.beat.Measure;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.SlotClass;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -244,6 +249,45 @@ class BalancerTest {
         fleet.runFor(2);
 
         assertThat(fleet.roster.heirNumber(0)).isNotEqualTo(full);
+    }
+
+    @Test
+    void aFullBoxShedsNeighboursForAnAppThatMayRunNowhereElse() {
+        var fleet = new ModelFleet(placed(3, 30));
+        fleet.change(Change.NONE.classing(
+                SlotClass.shared(new Constraint(new TreeSet<>(Set.of("pool-0")), new TreeMap<>(), null)), 0));
+        IntStream.range(1, 30).forEach(slot -> fleet.run(slot, 150, 5));
+        fleet.runFor(120);
+        fleet.moves.clear();
+        ModelFleet.App confined = fleet.run(0, 150, 5);
+        var away = new Starts.TurnedAway(confined.ref, 0, true, List.of());
+        fleet.starts.put(3, new Starts(true, List.of(), List.of(), List.of(away)));
+        fleet.runFor(3);
+        fleet.starts.remove(3);
+        fleet.runFor(240);
+
+        assertThat(fleet.moves).extracting(Roster.Move::from).containsExactly(3);
+        assertThat(fleet.roster.heirNumber(0)).isEqualTo(3);
+    }
+
+    @Test
+    void anAppThatIsDrainedOntoABrokenBoxReturnsAndStays() {
+        var fleet = new ModelFleet(placed(1, 6));
+        IntStream.range(0, 6).forEach(slot -> fleet.run(slot, 30, 5));
+        fleet.runFor(10);
+        fleet.starts.put(2, Starts.NONE);
+        fleet.change(Change.draining(Map.of("box-1", true)));
+        fleet.change(joining(List.of(member(2, 9, 1))));
+        fleet.runFor(1);
+        ModelFleet.App first = fleet.appsOn(2).findFirst().orElseThrow();
+        var away = new Starts.TurnedAway(first.ref, first.slot, false, List.of());
+        fleet.starts.put(2, new Starts(false, List.of(first.ref.id()), List.of(), List.of(away)));
+        fleet.runFor(50);
+        assertThat(fleet.appsOn(2)).isEmpty();
+
+        fleet.starts.put(2, new Starts(true, List.of(), List.of(), List.of()));
+        fleet.runFor(60);
+        assertThat(fleet.appsOn(1)).isEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package lamplighter.simulator.check;
 
 import java.util.List;
 import java.util.function.Consumer;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.simulator.fleet.Agent;
@@ -101,14 +102,19 @@ public abstract class Checker implements History, Observer {
         long memory = box.hardware().size().mebibytes();
         return memory == 0
                 || box.agent().apps().awake().stream()
-                                        .filter(run ->
-                                                run.definition().alwaysOn().orElse(false)
-                                                        && !run.app().equals(app.ref()))
+                                        .filter(run -> isAlwaysOn(run.app())
+                                                && !run.app().equals(app.ref()))
                                         .mapToLong(run ->
                                                 fleet.costOf(run.app().name()).mebibytes())
                                         .sum()
                                 + fleet.costOf(app.name()).mebibytes()
                         <= 0.9 * memory;
+    }
+
+    /** By what is stored, since this key holds at once for a run of any version. */
+    private boolean isAlwaysOn(AppRef app) {
+        AppRow row = history.catalog().app(app.id());
+        return row != null && history.versionsOf(row).current().alwaysOn().orElse(false);
     }
 
     final Violation broken(String detail) {

@@ -261,6 +261,7 @@ final class DefinitionsHold extends Checker {
                         && outcome.version() < next.version()) {
                     bases = successors(app, bases, outcome.version());
                     bases.forEach(between -> lineage.earlier.add(new Stored(between, now())));
+                    bases.forEach(between -> everStored.add(between.keys()));
                 }
             }
             if (next.version() <= last.version()

@@ -67,6 +67,22 @@ class ProbationTest extends Incident {
     }
 
     @Test
+    void aFaultThatAllBoxesSharedPutsNoneOnProbation() {
+        open(6, 1, 40, Settings.DEFAULT);
+        for (int crash = 0; crash < 4; crash++) {
+            fleet.boxes().forEach(BoxMachine::kill);
+            runFor(2);
+            fleet.boxes().forEach(BoxMachine::start);
+            assertThat(fleet.runUntil(
+                            () -> history.roster().members().stream()
+                                    .anyMatch(member -> member.state() == BoxState.PROBATION),
+                            seconds(20)))
+                    .isFalse();
+        }
+        everythingIsServed();
+    }
+
+    @Test
     void aLongCrashLoopEarnsOnlyMinutes() {
         open(4, 1, 40, Settings.DEFAULT);
         BoxMachine box = owner();
