@@ -100,7 +100,25 @@ Why the targets are missed:
 - **At 60%.** Apps and their runtimes need about 98% of what the survivors have, and a box keeps 5% free so that the kernel kills nothing.
 - **Balance by CPU** was 2.1 to 3.2 times the mean in every run. Under this Zipf traffic one app may be the cause, but the report does not tell.
 
-Witnesses were not run with containers.
+### With witnesses
+
+`deaths-short-witnessed` at 154ab806, before claims on a seal, on a machine that was 29% busy. No answer was wrong, and nothing was killed for memory.
+
+| 30 deaths, seconds | p50 | p99 |
+|---|---|---|
+| Fault to seal | 0.96 | 1.24 |
+| Seal to roster; roster to claim | 0.06; 0.13 | 0.32; 0.29 |
+| Claim until the app's program runs | 0.80 | 7.60 |
+| To the first commit, less the idle start | 2.66 | 9.65; 7.13 by traffic |
+| The same, less the sharing of cores | 2.32 | 6.38; 5.21 by traffic |
+
+So every slot was rebound within 1.8 s, and the target of 2.0 is missed after the claim. A lease of 1 s leaves no time to prepare: an image took 0.18 s at the median and 1.6 s at p99, on the core that the starts need.
+Heirs got up to five orphans, since placement evens out the apps' own start CPU and does not count a fetch. Apps gave way 78 times.
+
+One healthy box was sealed. It was the warden, and had just fetched two images and begun two starts when its agent and its guard both stood still for a second. Guards froze apps 17 times in all.
+Thirty boxes share one kernel here, and so its locks on cgroups and namespaces; that is a guess, which [separate machines](many-machines-0.6.0.md) can test.
+
+The drill also failed itself: one process in a victim's cgroup was no descendant of its agent, so the power cut missed it. Its name was not kept. The message now has it.
 
 ## The judges on format 3
 

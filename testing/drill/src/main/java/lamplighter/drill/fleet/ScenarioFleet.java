@@ -186,7 +186,8 @@ public final class ScenarioFleet implements AutoCloseable {
         }
         List<ProcessHandle> strays = straysOf(machine);
         if (!strays.isEmpty()) {
-            throw new DrillFailure("the fault on " + machine.name() + " missed the processes " + strays);
+            throw new DrillFailure("the fault on " + machine.name() + " missed the processes "
+                    + strays.stream().map(ProcessHandle::info).toList());
         }
     }
 
