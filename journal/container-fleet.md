@@ -114,6 +114,7 @@ Why the targets are missed:
 
 So every slot was rebound within 1.8 s, and the target of 2.0 is missed after the claim. A lease of 1 s leaves no time to prepare: an image took 0.18 s at the median and 1.6 s at p99, on the core that the starts need.
 Heirs got up to five orphans, since placement evens out the apps' own start CPU and does not count a fetch. Apps gave way 78 times.
+And one to two seconds after a death, rebalancing sent more apps to heirs that were still starting orphans. An orphan now counts as a batch that its heir must finish first. The worst cases followed a second death a second after the first:
 
 One healthy box was sealed. It was the warden, and had just fetched two images and begun two starts when its agent and its guard both stood still for a second. Guards froze apps 17 times in all.
 Thirty boxes share one kernel here, and so its locks on cgroups and namespaces; that is a guess, which [separate machines](many-machines-0.6.0.md) can test.

@@ -87,6 +87,8 @@ public final class Balancer {
             } else if (giver != null && giver.state() == BoxState.SERVING && loads.movedAwake(move.slot())) {
                 pinned.put(move.slot(), true, STAYS_AFTER_A_MOVE);
                 workedOn.put(move.slot(), giver.number(), STAYS_AFTER_AN_OPERATORS_MOVE);
+            } else if (giver == null && taker != null && loads.movedAwake(move.slot())) {
+                intake(taker).inherit(move.slot(), loads.now());
             }
         }
         followedEpoch = roster.epoch();

@@ -95,13 +95,18 @@ final class Intake {
     /** @param awaited false if the move is only planned, or its apps are too idle to be started again */
     void take(Need need, boolean awaited, LocalTick now) {
         if (awaited && need.app() == null) {
-            batch.add(need.slot());
-            sentAt = now;
+            inherit(need.slot(), now);
         } else if (awaited) {
             closedUntil = now.plus(SLOW); // Nothing says yet which slot it will come in.
         }
         sent += need.cost().apps();
         room -= need.cost().apps();
+    }
+
+    /** The box gets no other apps until those of this slot have started. */
+    void inherit(int slot, LocalTick now) {
+        batch.add(slot);
+        sentAt = now;
     }
 
     private void resize(Duration took) {

@@ -1,6 +1,7 @@
 package lamplighter.protocol.warden.placement;
 
 import static lamplighter.protocol.Fleets.joining;
+import static lamplighter.protocol.Fleets.leaving;
 import static lamplighter.protocol.Fleets.load;
 import static lamplighter.protocol.Fleets.member;
 import static lamplighter.protocol.Fleets.placed;
@@ -288,6 +289,26 @@ class BalancerTest {
         fleet.starts.put(2, new Starts(true, List.of(), List.of(), List.of()));
         fleet.runFor(60);
         assertThat(fleet.appsOn(1)).isEmpty();
+    }
+
+    @Test
+    void anHeirIsSentNothingForBalanceUntilItsOrphansHaveStarted() {
+        var fleet = new ModelFleet(placed(20, 400));
+        IntStream.range(0, 400).forEach(slot -> fleet.run(slot, 60, 5));
+        fleet.change(joining(List.of(member(21, 9, 1)))); // It learns to take large batches.
+        fleet.runFor(120);
+        fleet.startSeconds = 20;
+        List<ModelFleet.App> orphans = fleet.appsOn(1).toList();
+        fleet.change(leaving(fleet.roster, List.of(fleet.roster.member(1))));
+        fleet.appsOn(2).forEach(app -> app.uses = new Resources(100, 5));
+        fleet.moves.clear();
+
+        List<Integer> heirs =
+                orphans.stream().map(app -> fleet.roster.heirNumber(app.slot)).toList();
+        fleet.runFor(19);
+        assertThat(fleet.moves).noneMatch(move -> heirs.contains(move.to()));
+        fleet.runFor(120);
+        assertThat(fleet.moves).anyMatch(move -> heirs.contains(move.to()));
     }
 
     @Test
