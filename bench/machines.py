@@ -26,6 +26,7 @@ from pathlib import Path
 from testing.drill.client import LAUNCHER, Fleet, FleetError, Node
 
 STORE_PORT, PULSE_PORT = 3000, 3001
+CERTIFICATE = "work/store.crt"
 PULSE_S, DEAD_AFTER_S, LONGEST_WAIT_S, MAX_SKEW_S = 0.025, 5, 600, 600
 
 
@@ -81,7 +82,8 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
     def bucket_is_ready() -> bool:
         with suppress(OSError):
             hub.send(b"")
-            return hub.recv(16) == b"ready"
+            (args.out / CERTIFICATE).write_bytes(hub.recv(4096))
+            return True
         return False
 
     def plan(number: int, name: str) -> Node:
@@ -106,8 +108,8 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
         time.sleep(PULSE_S)
 
 
-def listen(address: str, last_heard: dict[Machine, float]) -> None:
-    """Tells members that the bucket is ready, and notes each one's latest pulse."""
+def listen(address: str, certificate: bytes, last_heard: dict[Machine, float]) -> None:
+    """Gives members the store's certificate, which says that the bucket is ready, and notes each one's latest pulse."""
     members = socket.socket(type=socket.SOCK_DGRAM)
     members.bind((address, PULSE_PORT))
     while True:
@@ -115,7 +117,7 @@ def listen(address: str, last_heard: dict[Machine, float]) -> None:
         if pulse:
             last_heard[Machine(**json.loads(pulse))] = time.time()
         else:
-            members.sendto(b"ready", sender)
+            members.sendto(certificate, sender)
 
 
 def suffer(store: Node, outages: list[Outage], time_0: float, faults: list[dict[str, object]]) -> None:
@@ -166,7 +168,7 @@ def run_hub(args: argparse.Namespace, fleet: Fleet) -> None:
         sys.exit("the settings were refused")
 
     last_heard: dict[Machine, float] = {}
-    threading.Thread(target=listen, args=(args.hub, last_heard), daemon=True).start()
+    threading.Thread(target=listen, args=(args.hub, (out / CERTIFICATE).read_bytes(), last_heard), daemon=True).start()
 
     def nodes(role: str) -> list[dict[str, str]]:
         return [node for machine in list(last_heard) if machine.role == role for node in machine.nodes()]

@@ -110,7 +110,9 @@ public final class Doctor {
         String key = own + "swap";
         ETag first = probe.create(key);
         ETag second = probe.put(probe.write(key, first))
-                .orElseThrow(() -> new Unfit("If-Match with the current tag is refused; on Ceph, try --bare-etags"));
+                .orElseThrow(
+                        () -> new Unfit(
+                                "If-Match with the current tag is refused; on Ceph, try --bare-etags, and turn versioning off"));
         if (second.equals(first)) {
             throw new Unfit("an object keeps its tag when its content changes");
         }
@@ -203,7 +205,8 @@ public final class Doctor {
                         "lifecycle",
                         "versioning is on, and old versions or delete markers pile up; every beat makes a version, and in"
                                 + " a few weeks S3 throttles the bucket. Add a rule with NoncurrentDays of at most "
-                                + Retention.MOST_NONCURRENT_DAYS + " and ExpiredObjectDeleteMarker")
+                                + Retention.MOST_NONCURRENT_DAYS
+                                + " and ExpiredObjectDeleteMarker, and have Object Lock keep nothing for longer")
                 : Finding.ok("lifecycle", "no rule removes current objects, and old versions do not pile up");
     }
 

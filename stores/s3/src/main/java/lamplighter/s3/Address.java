@@ -2,7 +2,8 @@ package lamplighter.s3;
 
 import java.net.URI;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.regions.PartitionMetadata;
+import software.amazon.awssdk.regions.Region;
 
 /**
  * The server that holds a bucket, and how requests name the bucket there.
@@ -11,14 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param bucketPath ends in {@code /NAME} in path style, and empty when the host names the bucket
  */
 record Address(boolean tls, String host, int port, String bucketPath) {
-    static Address of(String bucket, @Nullable URI endpoint, String region, boolean virtualHost) {
-        if (endpoint == null) {
-            String host = "s3." + region + (region.startsWith("cn-") ? ".amazonaws.com.cn" : ".amazonaws.com");
-            // AWS's wildcard certificate covers one label, so a name with dots must stay in the path.
-            return bucket.contains(".")
-                    ? new Address(true, host, 443, "/" + bucket)
-                    : new Address(true, bucket + "." + host, 443, "");
-        }
+    static Address onAws(String bucket, String region, boolean fips, boolean dualStack) {
+        String host = (fips ? "s3-fips." : "s3.") + (dualStack ? "dualstack." : "") + region + "."
+                + PartitionMetadata.of(Region.of(region)).dnsSuffix();
+        // AWS's wildcard certificate covers one label, so a name with dots must stay in the path.
+        return bucket.contains(".")
+                ? new Address(true, host, 443, "/" + bucket)
+                : new Address(true, bucket + "." + host, 443, "");
+    }
+
+    static Address of(String bucket, URI endpoint, boolean virtualHost) {
         String host = endpoint.getHost();
         if (endpoint.getPath().length() > 1) {
             throw StoreConfig.notAnEndpoint(endpoint.toString());

@@ -1,6 +1,7 @@
 package lamplighter.s3;
 
 import java.net.URI;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,9 @@ record AwsEnvironment(Variables variables) {
     StoreConfig config(Location location, @Nullable URI given, Dialect dialect) {
         URI endpoint = given != null ? given : endpoint().orElse(null);
         String region = region();
-        Address address = Address.of(location.bucket(), endpoint, region, dialect.virtualHost());
+        Address address = endpoint == null
+                ? Address.onAws(location.bucket(), region, isOn("use_fips_endpoint"), isOn("use_dualstack_endpoint"))
+                : Address.of(location.bucket(), endpoint, dialect.virtualHost());
         return StoreConfig.of(location, endpoint, address, new S3Api(region, credentials(), dialect), variables);
     }
 
@@ -56,6 +59,14 @@ record AwsEnvironment(Variables variables) {
                 token.isPresent()
                         ? AwsSessionCredentials.create(id.get(), secret.get(), token.get())
                         : AwsBasicCredentials.create(id.get(), secret.get()));
+    }
+
+    private boolean isOn(String setting) {
+        return variables
+                .first("AWS_" + setting.toUpperCase(Locale.ROOT))
+                .or(() -> profile(setting))
+                .map(Boolean::parseBoolean)
+                .orElse(false);
     }
 
     private Optional<String> profile(String property) {

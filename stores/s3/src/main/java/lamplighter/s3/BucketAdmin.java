@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class BucketAdmin {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final Failure NO_REPLY = new Failure(Failure.Kind.UNAVAILABLE, "no reply");
+    private static final byte[] NO_SETTING = "<None/>".getBytes(UTF_8);
     private static final Duration RESEND_AFTER = Duration.ofSeconds(2);
 
     /** As for any command's first answer. */
@@ -65,9 +66,12 @@ public final class BucketAdmin {
                             "on Azure, check by hand that soft delete and versioning are off, and that no lifecycle rule covers the container"));
         }
         try {
+            byte[] versioning = setting("versioning");
+            boolean mayLock = "Enabled".equals(Xml.text(new String(versioning, UTF_8), "Status"));
             return Retention.parse(
-                    setting("versioning"),
+                    versioning,
                     setting("lifecycle"),
+                    mayLock ? setting("object-lock") : NO_SETTING,
                     config.location().prefix());
         } catch (Reply.Malformed e) {
             throw new Failed(e.failure());
@@ -77,8 +81,10 @@ public final class BucketAdmin {
     /** An empty document if the bucket has no such setting, or the store no such feature. */
     private byte[] setting(String name) {
         Reply reply = call(new Request(GET, "", Map.of(name, ""), Map.of()));
-        if (reply.status() == 501 || reply.code().equals("NoSuchLifecycleConfiguration")) {
-            return "<None/>".getBytes(UTF_8);
+        if (reply.status() == 501
+                || reply.code().equals("NoSuchLifecycleConfiguration")
+                || reply.code().equals("ObjectLockConfigurationNotFoundError")) {
+            return NO_SETTING;
         }
         requireOk(reply);
         return reply.body();

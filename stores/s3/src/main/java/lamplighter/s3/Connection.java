@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
@@ -86,18 +87,23 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
                     new Reply(response.status().code(), response.headers(), ByteBufUtil.getBytes(response.content()));
             int fruitless = reply.isVerdict() ? 0 : withoutVerdict.getOrDefault(method, 0) + 1;
             withoutVerdict.put(method, fruitless);
-            // MinIO hangs up after a 412 without saying that it will, and the next call would be lost. Behind a load
-            // balancer, only a new connection can get away from a server that fails.
+            // Behind a load balancer, only a new connection can get away from a server that fails.
             if (fruitless == MOST_WITHOUT_VERDICT) {
                 close();
                 whenUseless.run();
-            } else if (HttpUtil.isKeepAlive(response) && reply.status() != 412 && !reply.isServerFault()) {
+            } else if (HttpUtil.isKeepAlive(response) && !hangsUpAfter(reply) && !reply.isServerFault()) {
                 whenIdle.accept(this);
             } else {
                 close();
             }
             waiting.trySuccess(reply);
         }
+    }
+
+    /** MinIO does not say that it will, and the next call would be lost. */
+    private static boolean hangsUpAfter(Reply reply) {
+        return reply.status() == 412
+                && reply.headers().get(HttpHeaderNames.SERVER, "").startsWith("MinIO");
     }
 
     @Override

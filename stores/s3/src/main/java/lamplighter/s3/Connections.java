@@ -14,6 +14,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -42,8 +43,8 @@ final class Connections {
     /** The largest reply, well above a listing of 1,000 keys and any object of ours. */
     static final int MAX_REPLY_BYTES = 32 << 20;
 
-    /** Under the 20 s after which S3 closes an idle connection, so that it never does so just as we write. */
-    private static final Duration IDLE_LIMIT = Duration.ofSeconds(12);
+    /** S3 may close an idle connection after little more than this, just as we write. AWS's own client waits as long. */
+    private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
 
     private static final int MAX_IDLE = 1024;
     private static final int CONNECT_TIMEOUT_MS = 3000;
@@ -68,6 +69,7 @@ final class Connections {
     private final Lookup<InetAddress[]> hosts;
     private final Deque<Idle> idle = new ArrayDeque<>();
     private boolean sweepDue;
+    private boolean replacing;
 
     Connections(EventLoop loop, StoreConfig config, Resolver resolver) {
         this.loop = loop;
@@ -84,10 +86,13 @@ final class Connections {
                 .option(ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)));
     }
 
+    /** The JDK's ciphers are fast only under the optimising compiler, which agents and commands do not run. */
     private static SslContext tls(@Nullable Path caBundle) {
         try {
-            var builder =
-                    SslContextBuilder.forClient().sslProvider(SslProvider.JDK).endpointIdentificationAlgorithm("HTTPS");
+            // Each engine is freed by its handler when the channel closes.
+            var builder = SslContextBuilder.forClient()
+                    .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+                    .endpointIdentificationAlgorithm("HTTPS");
             return (caBundle == null ? builder : builder.trustManager(caBundle.toFile())).build();
         } catch (SSLException | IllegalArgumentException e) {
             throw new IllegalArgumentException("cannot read certificates from AWS_CA_BUNDLE " + caBundle, e);
@@ -99,8 +104,30 @@ final class Connections {
         var _ = found.addListener(_ -> {
             if (found.isSuccess()) {
                 send(health.bestFirst(found.getNow()), request, reply);
+                var _ = reply.addListener(_ -> {
+                    if (tls != null && reply.isSuccess() && reply.getNow().isServerFault()) {
+                        replace(health.bestFirst(found.getNow()).getFirst());
+                    }
+                });
             } else {
                 reply.tryFailure(found.cause());
+            }
+        });
+    }
+
+    /** A server's fault ends its connection, and a beat's last copy has no time for a handshake. So that is made meanwhile. */
+    private void replace(InetAddress choice) {
+        if (replacing
+                || idle.stream()
+                        .anyMatch(each -> health.isAsGood(each.connection().address(), choice))) {
+            return;
+        }
+        replacing = true;
+        ChannelFuture connected = open(choice);
+        var _ = connected.addListener(_ -> {
+            replacing = false;
+            if (connected.isSuccess()) {
+                keep(connected.channel().pipeline().get(Connection.class));
             }
         });
     }

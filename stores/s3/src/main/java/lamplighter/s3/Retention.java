@@ -11,20 +11,20 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
  * What a bucket does to the cluster's objects as they age.
  *
  * @param keepsOldVersions versioning is on, and the rules do not soon remove every object's old versions, and the markers
- *     of deleted ones
+ *     of deleted ones; or Object Lock keeps the rules from it
  * @param losesObjects the prefixes of the rules that expire or archive current objects
  */
 public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
-    /** A beat makes 57,000 versions a day, and S3 throttles a key that has millions. */
-    public static final int MOST_NONCURRENT_DAYS = 14;
+    /** A slot that commits without a pause makes 770,000 versions a day, and S3 throttles a key that has millions. */
+    public static final int MOST_NONCURRENT_DAYS = 1;
 
     /** Storage classes from which an object must be restored before it can be read. */
     private static final List<String> ARCHIVES = List.of("GLACIER", "DEEP_ARCHIVE");
 
     private static final List<String> FOLDERS =
-            List.of("cluster", "roster", "rosters/", "beats/", "apps/", "catalog/", "edges");
+            List.of("cluster", "roster", "rosters/", "beats/", "apps/", "catalog/", "edges", "state/", "format-3/");
 
-    static Retention parse(byte[] versioning, byte[] lifecycle, String clusterPrefix) {
+    static Retention parse(byte[] versioning, byte[] lifecycle, byte[] lock, String clusterPrefix) {
         // Our objects have no tags, so a rule that selects by tag never applies to them.
         List<XmlElement> rules = document(lifecycle).getElementsByName("Rule").stream()
                 .filter(rule -> text(rule, "Status").equals("Enabled") && !selectsBy(rule, "Tag"::equals))
@@ -38,7 +38,8 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
                         .anyMatch(rule -> text(rule, "Expiration", "ExpiredObjectDeleteMarker")
                                 .equals("true"));
         return new Retention(
-                text(document(versioning), "Status").equals("Enabled") && !expiresVersions,
+                text(document(versioning), "Status").equals("Enabled")
+                        && (!expiresVersions || locksForLong(document(lock))),
                 rules.stream()
                         .filter(Retention::removesCurrentObjects)
                         .map(Retention::prefix)
@@ -70,7 +71,15 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
     }
 
     private static boolean soonExpiresVersions(XmlElement rule) {
-        String days = text(rule, "NoncurrentVersionExpiration", "NoncurrentDays");
+        return isSoon(text(rule, "NoncurrentVersionExpiration", "NoncurrentDays"));
+    }
+
+    private static boolean locksForLong(XmlElement lock) {
+        return !text(lock, "Rule", "DefaultRetention", "Mode").isEmpty()
+                && !isSoon(text(lock, "Rule", "DefaultRetention", "Days"));
+    }
+
+    private static boolean isSoon(String days) {
         return days.matches("[0-9]{1,9}") && Integer.parseInt(days) <= MOST_NONCURRENT_DAYS;
     }
 

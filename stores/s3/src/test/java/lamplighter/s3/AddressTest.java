@@ -18,13 +18,16 @@ class AddressTest {
     @CsvSource({
         "fleet, , eu-west-1, fleet.s3.eu-west-1.amazonaws.com, /roster, 443",
         "fleet, , cn-north-1, fleet.s3.cn-north-1.amazonaws.com.cn, /roster, 443",
+        "fleet, , eusc-de-east-1, fleet.s3.eusc-de-east-1.amazonaws.eu, /roster, 443",
+        "fleet, , us-iso-east-1, fleet.s3.us-iso-east-1.c2s.ic.gov, /roster, 443",
         "my.fleet, , us-east-1, s3.us-east-1.amazonaws.com, /my.fleet/roster, 443",
         "fleet, https://Store.example/, auto, store.example, /fleet/roster, 443",
         "fleet, http://[::1]:9000, us-east-1, [::1]:9000, /fleet/roster, 9000"
     })
     void awsGetsTheBucketInTheHostAndOthersInThePath(
             String bucket, URI endpoint, String region, String host, String target, int port) {
-        var address = Address.of(bucket, endpoint, region, false);
+        var address =
+                endpoint == null ? Address.onAws(bucket, region, false, false) : Address.of(bucket, endpoint, false);
         var request = new S3Api.Keys(Client.KEYS.resolveCredentials(), region)
                 .sign(new Request(SdkHttpMethod.GET, "roster", Map.of(), Map.of()), address, Clock.systemUTC());
 
@@ -57,11 +60,21 @@ class AddressTest {
     }
 
     @Test
+    void theVariablesForFipsAndIpv6ChooseTheirHosts() {
+        var variables = Map.of(
+                "AWS_REGION", "us-east-2", "AWS_USE_FIPS_ENDPOINT", "true", "AWS_USE_DUALSTACK_ENDPOINT", "true");
+        assertThat(StoreConfig.of(Location.parse("s3://fleet"), null, Dialect.PLAIN, variables)
+                        .address()
+                        .host())
+                .isEqualTo("fleet.s3-fips.dualstack.us-east-2.amazonaws.com");
+    }
+
+    @Test
     void aVirtualHostPutsTheBucketBeforeTheEndpointsName() {
-        assertThat(Address.of("fleet", URI.create("https://store.example"), "auto", true))
+        assertThat(Address.of("fleet", URI.create("https://store.example"), true))
                 .isEqualTo(new Address(true, "fleet.store.example", 443, ""));
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Address.of("fleet", URI.create("http://127.0.0.1:9000"), "auto", true));
+                .isThrownBy(() -> Address.of("fleet", URI.create("http://127.0.0.1:9000"), true));
     }
 
     @ParameterizedTest

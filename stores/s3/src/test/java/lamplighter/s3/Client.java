@@ -50,8 +50,7 @@ final class Client {
         return new StoreConfig(
                 LOCATION,
                 endpoint,
-                Address.of(
-                        LOCATION.bucket(), endpoint, api.region(), api.dialect().virtualHost()),
+                Address.of(LOCATION.bucket(), endpoint, api.dialect().virtualHost()),
                 api,
                 caBundle,
                 proxy);

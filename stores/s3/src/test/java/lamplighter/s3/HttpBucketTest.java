@@ -321,12 +321,13 @@ class HttpBucketTest {
         assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
     }
 
-    @Test
-    void theCallAfterARefusalTakesANewConnection() {
-        server.script = _ -> error(412, "PreconditionFailed");
+    @ParameterizedTest
+    @CsvSource({"MinIO, 2", "AmazonS3, 1"})
+    void theCallAfterARefusalTakesANewConnectionIfTheServerHangsUp(String name, int connections) {
+        server.script = _ -> error(412, "PreconditionFailed", "Server: " + name);
         client.create();
         client.create();
-        assertThat(server.connections).hasSize(2);
+        assertThat(server.connections).hasSize(connections);
     }
 
     @Test

@@ -29,6 +29,7 @@ class RetentionTest {
         "Enabled, " + ON + "<Filter><Tag><Key>k</Key></Tag></Filter>" + OLD + CURRENT + ", true, false",
         "'', " + ON + "<Filter><Prefix>logs/</Prefix></Filter>" + CURRENT + ", false, false",
         "'', " + ON + "<Filter><And><Prefix>prod/apps/1</Prefix></And></Filter>" + CURRENT + ", false, true",
+        "'', " + ON + "<Prefix>prod/state/</Prefix>" + CURRENT + ", false, true",
         "'', " + ON + CURRENT + ", false, true",
         "'', " + ON + "<Transition><StorageClass>GLACIER</StorageClass></Transition>, false, true",
         "'', " + ON + MARKERS + ", false, false"
@@ -38,8 +39,26 @@ class RetentionTest {
                 ("<VersioningConfiguration><Status>" + versioning + "</Status></VersioningConfiguration>")
                         .getBytes(UTF_8),
                 ("<LifecycleConfiguration><Rule>" + rule + "</Rule></LifecycleConfiguration>").getBytes(UTF_8),
+                "<None/>".getBytes(UTF_8),
                 "prod/");
         assertThat(retention.keepsOldVersions()).isEqualTo(piles);
         assertThat(retention.losesObjects()).hasSize(loses ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, <Days>1</Days>, false",
+        "14, <Days>1</Days>, true",
+        "1, <Days>30</Days>, true",
+        "1, <Years>1</Years>, true"
+    })
+    void versionsPileUpIfARuleOrALockKeepsThemOverADay(int days, String locked, boolean piles) {
+        var retention = Retention.parse(
+                ("<V>" + ON + "</V>").getBytes(UTF_8),
+                ("<L><Rule>" + ON + OLD.replace(">1<", ">" + days + "<") + "</Rule></L>").getBytes(UTF_8),
+                ("<O><Rule><DefaultRetention><Mode>GOVERNANCE</Mode>" + locked + "</DefaultRetention></Rule></O>")
+                        .getBytes(UTF_8),
+                "prod/");
+        assertThat(retention.keepsOldVersions()).isEqualTo(piles);
     }
 }

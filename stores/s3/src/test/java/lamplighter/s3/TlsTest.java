@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.Failure;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The server's certificate names {@code localhost} and nothing else. */
@@ -93,6 +95,24 @@ class TlsTest {
                     .contains("Basic dXNlcjpwQHNz");
             assertThat(delete.apply("https://127.0.0.1")).isInstanceOf(Failure.class);
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void theCallAfterAServersFaultFindsAConnectionReady() throws InterruptedException {
+        int before = server.connections.size();
+        var client = client(server.endpoint("https://localhost"), authority);
+        server.script = _ -> ScriptedServer.error(500, "InternalError");
+        assertThat(client.delete()).isInstanceOf(Failure.class);
+        server.script = _ -> ScriptedServer.reply(204, "");
+        while (server.connections.size() < before + 2) {
+            Thread.sleep(10);
+        }
+        assertThat(((SSLSocket) server.connections.getLast()).getSession().isValid())
+                .isTrue();
+
+        assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
+        assertThat(server.connections).hasSize(before + 2);
     }
 
     @Test

@@ -27,11 +27,17 @@ public final class Store implements AutoCloseable {
     private boolean closed;
 
     private Store(
-            String host, Disk disk, Committer committer, HttpServer server, CompletableFuture<Throwable> failure) {
+            StoreConfig config,
+            Disk disk,
+            Committer committer,
+            HttpServer server,
+            CompletableFuture<Throwable> failure) {
         this.disk = disk;
         this.committer = committer;
         this.server = server;
-        this.endpoint = URI.create("http://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + server.port());
+        String host = config.listen().getHostString();
+        this.endpoint = URI.create((config.tls() == null ? "http://" : "https://")
+                + (host.contains(":") ? "[" + host + "]" : host) + ":" + server.port());
         this.failure = failure;
     }
 
@@ -47,8 +53,8 @@ public final class Store implements AutoCloseable {
         try {
             committer = Committer.start(disk, config.auditLog(), config.clock(), failure::complete);
             var service = new Service(config, new Buckets(disk, committer));
-            var server = HttpServer.start(config.listen(), service, config.limits(), config.clock());
-            return new Store(config.listen().getHostString(), disk, committer, server, failure);
+            var server = HttpServer.start(config.listen(), config.tls(), service, config.limits(), config.clock());
+            return new Store(config, disk, committer, server, failure);
         } catch (IOException e) {
             if (committer != null) {
                 committer.close();

@@ -1,5 +1,10 @@
 package lamplighter.store;
 
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -7,6 +12,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLException;
 import lamplighter.store.faults.Faults;
 import lamplighter.store.http.Limits;
 import lamplighter.store.s3.Credentials;
@@ -40,6 +46,15 @@ public final class StoreCommand implements Callable<Integer> {
 
     @Option(names = "--data", paramLabel = "DIR", required = true, description = "Where the objects are kept.")
     private Path data;
+
+    @Option(
+            names = "--tls-cert",
+            paramLabel = "FILE",
+            description = "Serve HTTPS too, on the same port, with this PEM certificate.")
+    private @Nullable File certificate;
+
+    @Option(names = "--tls-key", paramLabel = "FILE", description = "The certificate's key, as PEM in PKCS #8.")
+    private @Nullable File key;
 
     @Option(
             names = "--profile",
@@ -114,6 +129,7 @@ public final class StoreCommand implements Callable<Integer> {
         }
         return new StoreConfig(
                 listen,
+                tls(),
                 data,
                 new Credentials(variable("AWS_ACCESS_KEY_ID"), variable("AWS_SECRET_ACCESS_KEY")),
                 domain.toLowerCase(Locale.ROOT),
@@ -121,6 +137,21 @@ public final class StoreCommand implements Callable<Integer> {
                 auditLog,
                 Limits.forThisHeap(maxConnections),
                 InstantSource.system());
+    }
+
+    private @Nullable SslContext tls() {
+        if (certificate == null && key == null) {
+            return null;
+        } else if (certificate == null || key == null) {
+            throw usage("give both --tls-cert and --tls-key");
+        }
+        try {
+            return SslContextBuilder.forServer(certificate, key)
+                    .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw usage("check --tls-cert and --tls-key: " + e.getMessage());
+        }
     }
 
     private Faults faults() {

@@ -1,5 +1,6 @@
 package lamplighter.store;
 
+import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -13,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * Everything that a {@link Store} starts with.
  *
  * @param domain the host {@code BUCKET.domain} names a bucket
+ * @param tls with it, the port also serves HTTPS
  */
 public record StoreConfig(
         InetSocketAddress listen,
+        @Nullable SslContext tls,
         Path data,
         Credentials credentials,
         String domain,
@@ -29,6 +32,7 @@ public record StoreConfig(
     public static StoreConfig local(Path data, String accessKey, String secretKey) {
         return new StoreConfig(
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                null,
                 data,
                 new Credentials(accessKey, secretKey),
                 DEFAULT_DOMAIN,

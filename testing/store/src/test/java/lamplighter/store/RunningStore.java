@@ -34,6 +34,7 @@ abstract class RunningStore {
         var local = StoreConfig.local(directory.resolve("data"), Clients.ACCESS_KEY, Clients.SECRET_KEY);
         store = Store.start(new StoreConfig(
                 local.listen(),
+                null,
                 local.data(),
                 local.credentials(),
                 local.domain(),

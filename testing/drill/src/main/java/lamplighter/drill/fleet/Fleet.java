@@ -30,6 +30,7 @@ public final class Fleet implements AutoCloseable {
     private final InetSocketAddress store;
     private final String secretKey;
     private final RecordDir dir;
+    private final StoreCertificate certificate;
     private final Consumer<String> trouble;
     private final Consumer<PutTap.Put> puts;
     private final Launcher launcher;
@@ -58,7 +59,8 @@ public final class Fleet implements AutoCloseable {
         this.puts = puts;
         store = storeElsewhere != null ? storeElsewhere : addresses.next().listen();
         Files.createDirectories(dir.work());
-        launcher = new Launcher(dir.logs(), environment(store));
+        certificate = new StoreCertificate(dir.work().toAbsolutePath());
+        launcher = new Launcher(dir.logs(), environment(null));
         control = new StoreControl(http, store, secretKey);
         Signal.NONE.sendTo(ProcessHandle.current()); // Links kill(2) now, and not in the middle of the first fault.
     }
@@ -79,14 +81,12 @@ public final class Fleet implements AutoCloseable {
         return machines.stream().filter(machine -> machine.role() == role).toList();
     }
 
-    /** Variables that lead to this fleet's store and to no other. With a name, they lead through that name's relay. */
-    Map<String, String> environment(@Nullable String relay) {
-        return environment(relay == null ? store : relayToStore(relay));
-    }
-
     /** Lays out one more process, with one node or several boxes, and does not start it. */
     synchronized Machine add(List<NodeSpec> specs) throws IOException {
         NodeSpec first = specs.getFirst();
+        if (first.role() == Role.STORE) {
+            certificate.issue(store.getAddress());
+        }
         List<Node> nodes = specs.stream().map(this::node).toList();
         List<String> arguments = nodes.getFirst().arguments();
         String javaOptions = "";
@@ -134,7 +134,10 @@ public final class Fleet implements AutoCloseable {
             arguments.add("--data=" + data);
         }
         if (spec.role() == Role.STORE) {
-            arguments.add("--listen=" + text(store));
+            arguments.addAll(List.of(
+                    "--listen=" + text(store),
+                    "--tls-cert=" + certificate.file(),
+                    "--tls-key=" + certificate.keyFile()));
             return new Node(spec.label(), store, store, data, arguments);
         }
         Addresses.Host host = addresses.next();
@@ -144,31 +147,37 @@ public final class Fleet implements AutoCloseable {
                 "--listen=" + text(host.listen()),
                 "--admin=" + text(host.admin()),
                 "--clock-skew=" + spec.skewMs() + "ms",
-                "--endpoint=http://"
-                        + text(spec.relayed().contains(Link.BUCKET) ? relayToStore(spec.label()) : store)));
+                "--endpoint=" + endpoint(spec.relayed().contains(Link.BUCKET) ? spec.label() : null)));
         if (spec.role() == Role.BOX && spec.relayed().contains(Link.EDGES)) {
             arguments.add("--advertise=" + network.addBox(spec.label(), host.listen()));
         }
         return new Node(spec.label(), host.listen(), host.admin(), data, arguments);
     }
 
-    private InetSocketAddress relayToStore(String name) {
+    /** HTTPS, as in production, but for a path through a relay, which reads the puts that pass. */
+    private String endpoint(@Nullable String relay) {
+        if (relay == null) {
+            return "https://" + store.getAddress().getHostAddress() + ":" + store.getPort();
+        }
         InetSocketAddress listen = addresses.next().listen();
-        network.addPathToStore(name, listen, store, puts);
-        return listen;
+        network.addPathToStore(relay, listen, store, puts);
+        return "http://" + text(listen);
     }
 
-    private Map<String, String> environment(InetSocketAddress endpoint) {
+    /** Variables that lead to this fleet's store and to no other. With a name, they lead through that name's relay. */
+    Map<String, String> environment(@Nullable String relay) {
         return Map.ofEntries(
                 Map.entry("AWS_ACCESS_KEY_ID", "drill"),
                 Map.entry("AWS_SECRET_ACCESS_KEY", secretKey),
                 Map.entry("AWS_REGION", "us-east-1"),
                 Map.entry("AWS_EC2_METADATA_DISABLED", "true"),
+                Map.entry("AWS_CA_BUNDLE", certificate.file().toString()),
+                Map.entry("no_proxy", "*"),
                 // Root runs boxes as production does.
                 Map.entry("LAMPLIGHTER_WITHOUT_CGROUPS", Boolean.toString(!IS_ROOT)),
                 Map.entry("LAMPLIGHTER_ALLOW_SHARED_USER", Boolean.toString(!IS_ROOT)),
                 Map.entry("LAMPLIGHTER_BUCKET", "s3://drill"),
-                Map.entry("LAMPLIGHTER_ENDPOINT", "http://" + text(endpoint)));
+                Map.entry("LAMPLIGHTER_ENDPOINT", endpoint(relay)));
     }
 
     @Override

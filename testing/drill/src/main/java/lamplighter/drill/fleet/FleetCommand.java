@@ -49,7 +49,10 @@ public final class FleetCommand implements Callable<Integer> {
     @Option(names = "--address", paramLabel = "IP", description = "Listen here, from port 3000 up. Default: loopback.")
     private @Nullable String address;
 
-    @Option(names = "--store", paramLabel = "URL", description = "The store, if it runs on another machine.")
+    @Option(
+            names = "--store",
+            paramLabel = "URL",
+            description = "The store, if it runs on another machine. Put its certificate in DIR/work/store.crt.")
     private @Nullable URI store;
 
     /** What ends each fault in force, by the id of the request that made it. */

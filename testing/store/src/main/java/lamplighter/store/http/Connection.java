@@ -163,7 +163,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
+        if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
             LOG.log(Level.WARNING, "closing the connection from " + channel.remoteAddress(), cause);
         }
         channel.close();

@@ -9,6 +9,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Listens, and serves each connection within the {@link Limits}. */
 public final class HttpServer implements AutoCloseable {
@@ -36,7 +39,9 @@ public final class HttpServer implements AutoCloseable {
         this.buffers = buffers;
     }
 
-    public static HttpServer start(InetSocketAddress address, Handler handler, Limits limits, InstantSource clock)
+    /** @param tls for clients that begin with a handshake; the others are served in plain */
+    public static HttpServer start(
+            InetSocketAddress address, @Nullable SslContext tls, Handler handler, Limits limits, InstantSource clock)
             throws IOException {
         var shared =
                 new Shared(handler, limits, clock, new Budget(limits.bufferBytes()), new Budget(Limits.MAX_STRAGGLERS));
@@ -55,6 +60,9 @@ public final class HttpServer implements AutoCloseable {
                     protected void initChannel(SocketChannel channel) {
                         if (connections.tryTake(1)) {
                             channel.closeFuture().addListener(_ -> connections.giveBack(1));
+                            if (tls != null) {
+                                channel.pipeline().addLast(new OptionalSslHandler(tls));
+                            }
                             Connection.serve(channel, shared);
                         } else {
                             var _ = channel.close();
