@@ -1,5 +1,7 @@
 package lamplighter.edge;
 
+import lamplighter.protocol.operator.apps.SlotSplit;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -15,7 +17,7 @@ import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.state.catalog.CatalogFollower;
 
-/** The edge's writes. They have a protocol thread of their own, because folding a catalog page must not delay a route. */
+/** The edge's writes. They have a protocol thread of their own, because compacting the catalog must not delay a route. */
 final class CatalogChanges implements Changes {
     private final Context context;
     private final HostChanges changes;
@@ -28,11 +30,12 @@ final class CatalogChanges implements Changes {
     CatalogChanges(Context context, CatalogFollower follower, IntConsumer tellOwner) {
         this.follower = follower;
         this.context = context;
-        this.changes = new HostChanges(context, new Orders(context, tellOwner));
+        this.changes = new HostChanges(context, new Orders(context, tellOwner), follower::page);
     }
 
     void startUpkeep() {
         context.scheduler().execute(new CatalogMaintenance(context, follower, changes)::start);
+context.scheduler().execute(new SlotSplit(context, follower, changes)::start);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package lamplighter.edge;
 
+import lamplighter.protocol.state.catalog.SlotCounts;
+
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import lamplighter.edge.admin.Fleet;
@@ -7,7 +9,7 @@ import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.Router;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.CatalogView;
+import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.roster.Member;
@@ -54,13 +56,18 @@ record FleetView(ControlPlane control) implements Fleet {
 
     @Override
     public List<AppRow> arrived() {
-        CatalogView view = control.catalog().view();
-        return view == null ? List.of() : view.arrived();
+        Catalog view = control.catalog().view();
+        return view == null ? List.of() : view.head().arrived();
     }
 
     @Override
-    public Iterable<HostRow> rows() {
-        CatalogView view = control.catalog().view();
+    public SlotCounts counts() {
+        Catalog view = control.catalog().view();
+        return view == null ? SlotCounts.NONE : view.head().counts();
+    }
+
+    @Override public Iterable<HostRow> rows() {
+        Catalog view = control.catalog().view();
         return view == null ? List.of() : () -> view.hosts().iterator();
     }
 }

@@ -1,5 +1,7 @@
 package lamplighter.protocol;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,9 +84,11 @@ public final class TestCluster {
     /** A hostname as one version of the catalog had it. */
     public record Routed(String hostname, AppRow app, long catalog) {}
 
-    public TestCluster(long seed, int slotLimit) {
+    public TestCluster(long seed, int slotLimit) { this(seed, slotLimit, CatalogHead.USUAL_PAGE_SIZE); }
+
+public TestCluster(long seed, int slotLimit, int pageSize) {
         this(new TestWorld(seed), UnaryOperator.identity());
-        world.await(Init.run(context, slotLimit));
+        world.await(Init.run(context, slotLimit, pageSize));
     }
 
     /** On whatever the bucket holds, which each machine sees through that view. */
@@ -127,7 +131,7 @@ public final class TestCluster {
     }
 
     public Catalog catalog() {
-        return world.await(new CatalogReader(context).read(PageRef.namePages()));
+        return world.await(new CatalogReader(context).read(List.of(Range.NAMES)));
     }
 
     /** What an edge that read the catalog now would go by. */

@@ -1,5 +1,9 @@
 package lamplighter.cli.common;
 
+import java.util.function.BiConsumer;
+
+import java.io.PrintWriter;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,7 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows of text in columns as wide as their widest cells. */
 public final class Table {
+    private static final int ROWS_AT_ONCE = 50_000;
+
     private final List<String[]> rows = new ArrayList<>();
+
+    /** For any number of rows. They are laid out some thousands at a time, so the columns of a longer table may shift. */
+    public <T> void print(PrintWriter out, List<T> items, BiConsumer<Table, T> addRow) {
+        for (T item : items) {
+            if (rows.size() == ROWS_AT_ONCE) {
+                out.println(this);
+                rows.clear();
+            }
+            addRow.accept(this, item);
+        }
+        out.println(this);
+    }
 
     /** A null cell shows as a dash. */
     public Table row(@Nullable Object... cells) {

@@ -1,5 +1,7 @@
 package lamplighter.cli.fleet;
 
+import lamplighter.protocol.operator.status.BoxList;
+
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,8 +26,8 @@ import picocli.CommandLine.Command;
 public final class BoxesCommand extends ReportingCommand {
     @Override
     protected int run() {
-        Listing listing = await(context -> Listing.read(context, progress()));
-        Map<String, Long> hostnames = listing.hostnamesByBox();
+        BoxList listing = await(context -> BoxList.read(context, progress()));
+        Map<String, Long> hostnames = listing.hostnames();
         var table = new Table()
                 .row(
                         "BOX",

@@ -1,5 +1,27 @@
 package lamplighter.cli.hosts;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.function.IntFunction;
+
+import java.util.stream.IntStream;
+
+import com.google.common.primitives.Ints;
+
+import com.google.common.collect.Lists;
+
+import java.io.BufferedReader;
+
+import java.util.HexFormat;
+
+import lamplighter.protocol.kernel.packed.Unpacker;
+
+import lamplighter.protocol.kernel.packed.Packer;
+
+import lamplighter.protocol.kernel.packed.PackedList;
+
+import lamplighter.protocol.kernel.packed.HashIndex;
+
 import static lamplighter.cli.hosts.Layout.cell;
 
 import java.io.IOException;
@@ -27,6 +49,8 @@ import org.apache.commons.csv.CSVRecord;
 /**
  * A file for {@code hosts import}, checked whole: one hostname a line, or a table with the columns {@code hostname} and
  * optionally {@code app} and {@code app_id}. Whatever could be misread is a problem that names its line.
+ *
+ * <p>The text is read a part at a time, and its rows are kept packed.
  */
 final class HostsFile {
     private static final Pattern MARKED_LINE = Pattern.compile("^\\h*+#[^\r\n]*+", Pattern.MULTILINE);
@@ -38,8 +62,16 @@ final class HostsFile {
 
     private static final String NO_HEADER = "a file with several columns needs the header hostname,app";
 
-    private final List<Assignment> assignments = new ArrayList<>();
-    private final Map<String, Seen> seen = new HashMap<>();
+    /** No row is longer than half of this. */
+    private static final int PART = 1 << 20;
+
+    private static final int MOST_ROWS = 20_000_000;
+
+    /** Beyond this many, it is not a list with faults but some other file. */
+    private static final int MOST_PROBLEMS = 1_000_000;
+
+    private final List<Line> lines = new PackedList<>((out, line) -> line.pack(out), Line::unpack);
+    private final List<Assignment> assignments = Lists.transform(lines, Line::assignment);
     private final List<Problem> problems = new ArrayList<>();
     private final Set<String> disputed = new HashSet<>();
     private final Layout layout;
@@ -47,12 +79,34 @@ final class HostsFile {
     private final int appColumn;
     private final int idColumn;
 
+    
+    /** Where each hostname is among the lines. It is made only when needed, since it is a third as large as they are. */
+    private @Nullable HashIndex<String> index;
+
     private boolean hasPlainRows;
 
     /** The first row that starts with a number such as #1, or 0. */
     private long numberedLine;
 
-    private record Seen(int index, long line) {}
+    private record Line(long number, Assignment assignment) {
+        void pack(Packer out) {
+            AppId id = assignment.id();
+            out.number(number);
+            out.name(assignment.hostname());
+            out.name(assignment.hostname().equals(assignment.app()) ? "." : Objects.requireNonNullElse(assignment.app(), ""));
+            byte[] idBytes = HexFormat.of().parseHex(id == null ? "" : id.text());
+            out.number(idBytes.length);
+            out.bytes(idBytes);
+        }
+
+        static Line unpack(Unpacker in) {
+            long number = in.number();
+            String hostname = in.name();
+            String app = in.name();
+            byte[] id = in.bytes(in.smallNumber());
+            return new Line(number, new Assignment(hostname, app.isEmpty() ? null : app.equals(".") ? hostname : app, id.length == 0 ? null : new AppId(HexFormat.of().formatHex(id))));
+        }
+    }
 
     /** A fault after which other rows may be misread. */
     private static final class Doubt extends IllegalArgumentException {
@@ -61,14 +115,27 @@ final class HostsFile {
         }
     }
 
-    HostsFile(String content) {
+    /** @param afterEachPart runs as the reading goes on */
+    HostsFile(Reader reader, Runnable afterEachPart) throws IOException {
+        var in = new BufferedReader(reader);
+        String content = readPart(in);
         String text = content.startsWith("\uFEFF") ? content.substring(1) : content;
         layout = Layout.of(text);
         hostnameColumn = layout.hostnameColumn();
         appColumn = layout.appColumn();
         idColumn = layout.idColumn();
         problems.addAll(layout.problems());
-        readRows(text.substring(0, layout.bodyOffset()) + withoutQuotedRemarks(text.substring(layout.bodyOffset())));
+        text = text.substring(0, layout.bodyOffset()) + withoutQuotedRemarks(text.substring(layout.bodyOffset()));
+        var numbers = new LineNumbers(text);
+        for (int offset = layout.bodyOffset(); !text.isEmpty(); offset = 0) {
+            String next = withoutQuotedRemarks(readPart(in));
+            int end = readRows(text, offset, numbers, next.isEmpty());
+            text = text.substring(end) + next;
+            numbers = numbers.from(end, text);
+            checkSize();
+            afterEachPart.run();
+        }
+        index = null;
         if (numberedLine > 0 && hasPlainRows) {
             problems.add(new Problem(numberedLine, REMARK_OR_ROW, false));
         }
@@ -81,11 +148,15 @@ final class HostsFile {
 
     /** In the file's order, each hostname once. One that the file gives to two apps is left out. */
     List<Assignment> assignments() {
-        return disputed.isEmpty()
-                ? assignments
-                : assignments.stream()
-                        .filter(one -> !disputed.contains(one.hostname()))
-                        .toList();
+        return without(assignments, disputed);
+    }
+
+    static List<Assignment> without(List<Assignment> rows, Set<String> hostnames) {
+        return hostnames.isEmpty()
+                ? rows
+                : Lists.transform(
+                        Ints.asList(IntStream.range(0, rows.size()).filter(i -> !hostnames.contains(rows.get(i).hostname())).toArray()),
+                        rows::get);
     }
 
     List<Problem> problems() {
@@ -102,13 +173,13 @@ final class HostsFile {
         if (assignments.isEmpty()) {
             warnings.add("it has no hostnames");
         }
-        var spellings = new HashMap<String, String>();
-        for (Assignment assignment : assignments) {
-            String app = assignment.app();
-            String first = app == null ? null : spellings.putIfAbsent(app.toLowerCase(Locale.ROOT), app);
+        IntFunction<String> folded = i -> assignments.get(i).appOrDefault().toLowerCase(Locale.ROOT);
+        var spellings = new HashIndex<>(folded);
+        for (int i = 0; appColumn >= 0 && i < assignments.size(); i++) {
+            String app = assignments.get(i).app();
+            String first = app == null ? null : assignments.get(spellings.putIfAbsent(app.toLowerCase(Locale.ROOT), i)).app();
             if (first != null && !first.equals(app)) {
-                warnings.add("line %d: %s and %s are two apps, since case matters in an app's name"
-                        .formatted(lineOf(assignment.hostname()), first, app));
+                warnings.add("line %d: %s and %s are two apps, since case matters in an app's name".formatted(lines.get(i).number(), first, app));
                 break;
             }
         }
@@ -116,20 +187,63 @@ final class HostsFile {
     }
 
     long lineOf(String hostname) {
-        Seen first = seen.get(hostname);
-        return first == null ? 0 : first.line();
+        int found = index().find(hostname);
+        return found < 0 ? 0 : lines.get(found).number();
     }
 
-    private void readRows(String text) {
-        var numbers = new LineNumbers(text);
-        int offset = layout.bodyOffset();
-        while (offset < text.length()) {
-            offset = readRows(text, offset, numbers);
+    private HashIndex<String> index() {
+        if (index == null) {
+            index = new HashIndex<>(i -> assignments.get(i).hostname());
+            for (int i = 0; i < assignments.size(); i++) {
+                var _ = index.putIfAbsent(assignments.get(i).hostname(), i);
+            }
+        }
+        return index;
+    }
+
+    private void checkSize() {
+        if (lines.size() > MOST_ROWS) {
+            throw new IllegalArgumentException("the file has over 20 million hostnames; split it");
+        } else if (problems.size() > MOST_PROBLEMS) {
+            throw new IllegalArgumentException("the file has over a million bad lines, the first at " + problems.getFirst());
         }
     }
 
-    /** Reads to the end, or to a bad quote. Returns where to go on, so that every later problem is named too. */
-    private int readRows(String text, int from, LineNumbers numbers) {
+    /** Ends with a whole line, and is empty only at the end. */
+    private static String readPart(BufferedReader in) throws IOException {
+        var buffer = CharBuffer.allocate(PART);
+        while (buffer.hasRemaining() && in.read(buffer) >= 0) {}
+        var part = new StringBuilder(buffer.flip().toString());
+        for (int c = in.read(); c >= 0; c = in.read()) {
+            part.append((char) c);
+            if (c == '\n' || (c == '\r' && peek(in) != '\n')) {
+                break;
+            } else if (part.length() > 2 * PART) {
+                throw new IllegalArgumentException("the file has a line of over a million characters");
+            }
+        }
+        return part.toString();
+    }
+
+    private static int peek(BufferedReader in) throws IOException {
+        in.mark(1);
+        int next = in.read();
+        in.reset();
+        return next;
+    }
+
+    /** Returns how far it came: to the end, or to a quote that the next part may close. It goes on after a bad quote, to name every problem. */
+    private int readRows(String text, int from, LineNumbers numbers, boolean isLast) {
+        int offset = readToBadQuote(text, from, numbers);
+        while (offset < text.length() && (isLast || text.length() - offset > PART / 2)) {
+            problems.add(new Problem(numbers.at(offset), "a quote is not closed, or text follows a closing quote", false));
+            offset = readToBadQuote(text, numbers.startAfter(offset), numbers);
+        }
+        return offset;
+    }
+
+    /** Returns the end of the text, or the start of the row that has the quote. */
+    private int readToBadQuote(String text, int from, LineNumbers numbers) {
         CSVRecord last = null;
         try (var parser = CSVParser.parse(
                 Reader.of(CharBuffer.wrap(text, from, text.length())), Layout.format(layout.delimiter()))) {
@@ -139,10 +253,7 @@ final class HostsFile {
             }
             return text.length();
         } catch (IOException | UncheckedIOException _) {
-            int start = last == null ? from : pastRecord(text, from + (int) last.getCharacterPosition(), last);
-            problems.add(
-                    new Problem(numbers.at(start), "a quote is not closed, or text follows a closing quote", false));
-            return numbers.startAfter(start);
+            return last == null ? from : pastRecord(text, from + (int) last.getCharacterPosition(), last);
         }
     }
 
@@ -192,7 +303,7 @@ final class HostsFile {
         if (written.isEmpty()) {
             throw new IllegalArgumentException("the hostname is missing; remove the line if it is a total or a note");
         }
-        if (layout.header().isEmpty() && seen.isEmpty() && written.contains(" ")) {
+        if (layout.header().isEmpty() && lines.isEmpty() && written.contains(" ")) {
             throw new IllegalArgumentException(
                     "it has a space, as a title does; start it with #, or put the header hostname below it");
         }
@@ -212,7 +323,7 @@ final class HostsFile {
 
     /** A remark is free text, so its quotes must not reach the parser. */
     private String withoutQuotedRemarks(String body) {
-        return MARKED_LINE.matcher(body).replaceAll(line -> {
+        return body.indexOf('#') < 0 ? body : MARKED_LINE.matcher(body).replaceAll(line -> {
             String text = line.group();
             boolean mayBeRow = !layout.split(text).isEmpty() || isNumbered(text.strip());
             return mayBeRow ? Matcher.quoteReplacement(text) : "#";
@@ -261,20 +372,21 @@ final class HostsFile {
     }
 
     private void add(Assignment assignment, long line) {
-        Seen first = seen.putIfAbsent(assignment.hostname(), new Seen(assignments.size(), line));
-        if (first == null) {
-            assignments.add(assignment);
+        int found = index().putIfAbsent(assignment.hostname(), lines.size());
+        if (found == lines.size()) {
+            lines.add(new Line(line, assignment));
             return;
         }
-        Assignment earlier = assignments.get(first.index());
+        Line first = lines.get(found);
+        Assignment earlier = first.assignment();
         if (!earlier.appOrDefault().equals(assignment.appOrDefault())) {
             disputed.add(assignment.hostname());
             throw new IllegalArgumentException("%s is given to app %s here, but to app %s on line %d"
-                    .formatted(assignment.hostname(), assignment.appOrDefault(), earlier.appOrDefault(), first.line()));
+                    .formatted(assignment.hostname(), assignment.appOrDefault(), earlier.appOrDefault(), first.number()));
         } else if (!Objects.equals(earlier.id(), assignment.id())) {
             disputed.add(assignment.hostname());
             throw new IllegalArgumentException(
-                    "%s has another app_id here than on line %d".formatted(assignment.hostname(), first.line()));
+                    "%s has another app_id here than on line %d".formatted(assignment.hostname(), first.number()));
         }
     }
 }

@@ -1,5 +1,9 @@
 package lamplighter.cli.hosts;
 
+import java.io.InputStreamReader;
+
+import com.google.common.io.CountingInputStream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -32,8 +36,7 @@ import picocli.CommandLine.Parameters;
         footer = "%nExample:%n  lamplighter hosts import customers.csv --dry-run")
 final class ImportCommand extends AddingCommand {
 
-    /** Several million hostnames, and still a file that fits in memory. */
-    private static final int MAX_BYTES = 512 << 20;
+    
 
     @Parameters(paramLabel = "FILE", description = "UTF-8 text, or - for standard input.")
     private String file;
@@ -49,7 +52,7 @@ final class ImportCommand extends AddingCommand {
 
     @Override
     protected int run() {
-        var hosts = new HostsFile(text());
+        var hosts = read();
         var problems = new ArrayList<>(hosts.problems());
         List<Assignment> rows = hosts.assignments();
         if (!problems.stream().allMatch(Problem::skippable)) {
@@ -77,9 +80,7 @@ final class ImportCommand extends AddingCommand {
                     refused.add(problem.hostname());
                     problems.add(new Problem(hosts.lineOf(problem.hostname()), problem.message(), true));
                 }
-                List<Assignment> rest = rows.stream()
-                        .filter(row -> !refused.contains(row.hostname()))
-                        .toList();
+                List<Assignment> rest = HostsFile.without(rows, refused);
                 if (!skipBad || rest.size() == rows.size()) {
                     break;
                 }
@@ -89,13 +90,12 @@ final class ImportCommand extends AddingCommand {
         return refuse(problems);
     }
 
-    private String text() {
-        try (var in = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
-            byte[] bytes = in.readNBytes(MAX_BYTES);
-            if (in.read() >= 0) {
-                throw new IllegalArgumentException(file + " is larger than 512 MiB; split it");
-            }
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    private HostsFile read() {
+        try (var in = new CountingInputStream(file.equals("-") ? System.in : Files.newInputStream(Path.of(file)))) {
+            long size = file.equals("-") ? 0 : Files.size(Path.of(file));
+            return new HostsFile(
+                    new InputStreamReader(in, UTF_8.newDecoder()),
+                    () -> progress().update("Reading the file", in.getCount(), Math.max(size, in.getCount())));
         } catch (CharacterCodingException e) {
             throw new IllegalArgumentException(
                     file + " is not UTF-8 text; in a spreadsheet, save it as 'CSV UTF-8'", e);

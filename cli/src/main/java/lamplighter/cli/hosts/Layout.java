@@ -1,5 +1,7 @@
 package lamplighter.cli.hosts;
 
+import com.google.common.base.CharMatcher;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -35,7 +37,7 @@ record Layout(char delimiter, List<String> header, int bodyOffset, List<Problem>
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t');
     private static final int MAX_TITLE_LINES = 50;
     private static final Pattern LINE = Pattern.compile("\\G([^\r\n]*+)(?:\r\n|\r|\n|\\z)");
-    private static final Pattern SEPARATORS = Pattern.compile("[\\h_-]");
+    private static final CharMatcher SEPARATORS = CharMatcher.whitespace().or(CharMatcher.anyOf("_-"));
 
     private record Title(long line, String text) {}
 
@@ -111,7 +113,7 @@ record Layout(char delimiter, List<String> header, int bodyOffset, List<Problem>
     }
 
     static boolean namesBothColumns(List<String> cells) {
-        return hostnameColumn(cells) >= 0 && names(cells).contains(APP);
+        return cells.size() > 1 && names(cells).contains(APP) && hostnameColumn(cells) >= 0;
     }
 
     List<String> ignoredColumns() {
@@ -185,6 +187,6 @@ record Layout(char delimiter, List<String> header, int bodyOffset, List<Problem>
     }
 
     private static String name(String cell) {
-        return SEPARATORS.matcher(cell).replaceAll("").toLowerCase(Locale.ROOT);
+        return SEPARATORS.removeFrom(cell).toLowerCase(Locale.ROOT);
     }
 }

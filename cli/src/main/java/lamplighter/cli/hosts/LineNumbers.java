@@ -5,11 +5,21 @@ final class LineNumbers {
     private final String text;
     private final char end;
     private int counted;
-    private long line = 1;
+    private long line;
 
     LineNumbers(String text) {
+        this(text, text.indexOf('\n') < 0 ? '\r' : '\n', 1);
+    }
+
+    private LineNumbers(String text, char end, long line) {
         this.text = text;
-        end = text.indexOf('\n') < 0 ? '\r' : '\n';
+        this.end = end;
+        this.line = line;
+    }
+
+    /** For a text that carries on from that character. */
+    LineNumbers from(int offset, String next) {
+        return new LineNumbers(next, end, at(offset));
     }
 
     /** Of the line that holds that character. Ask in the text's order. */

@@ -1,5 +1,7 @@
 package lamplighter.cli.hosts;
 
+import lamplighter.protocol.operator.status.Listing;
+
 import java.io.IOException;
 import java.util.List;
 import lamplighter.cli.common.ReportingCommand;
@@ -17,13 +19,11 @@ final class ListAppsCommand extends ReportingCommand {
     @Override
     protected int run() throws IOException {
         List<AppRow> apps =
-                await(context -> RowList.apps(context, null, Integer.MAX_VALUE)).rows();
+                await(Listing::apps);
         if (wantsJson()) {
             printJsonList("apps", apps.stream().map(AppJson::listed));
         } else {
-            var table = new Table().row("APP", "ID");
-            apps.forEach(app -> table.row(app.name(), app.id()));
-            out().println(table);
+            new Table().row("APP", "ID").print(out(), apps, (table, app) -> table.row(app.name(), app.id()));
         }
         return 0;
     }

@@ -1,5 +1,11 @@
 package lamplighter.cli.hosts;
 
+import java.io.UncheckedIOException;
+
+import java.io.IOException;
+
+import java.io.Reader;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,6 +22,29 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HostsFileTest {
+    private static HostsFile parse(String text) {
+        try {
+            return new HostsFile(Reader.of(text), () -> {});
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void aLargeFileIsReadInPartsWithEveryRowAndLineNumber(String end) {
+        var text = new StringBuilder("hostname,note" + end);
+        for (int i = 0; i < 30_000; i++) {
+            text.append("h" + i + ".example,\"" + ("a note" + end).repeat(19) + "\"" + end);
+        }
+
+        var file = parse(text + "bad..example" + end + "last.example,\"open" + end);
+
+        assertThat(file.assignments()).hasSize(30_000);
+        assertThat(file.lineOf("h29999.example")).isEqualTo(2 + 20 * 29_999);
+        assertThat(file.problems()).extracting(Problem::line).containsExactly(600_002L, 600_003L);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -41,7 +70,7 @@ class HostsFileTest {
                 "hostname,app\na.example,shop\n# a remark\nhostname,app\nb.example\na.example,shop\n"
             })
     void aTableIsReadAsPeopleSaveIt(String text) {
-        var file = new HostsFile(text);
+        var file = parse(text);
 
         assertThat(file.problems()).isEmpty();
         assertThat(file.assignments())
@@ -61,7 +90,7 @@ class HostsFileTest {
                 "hostname\na.example\nhostname\nb.example\n"
             })
     void soIsAList(String text) {
-        var file = new HostsFile(text);
+        var file = parse(text);
 
         assertThat(file.problems()).isEmpty();
         assertThat(file.assignments())
@@ -93,11 +122,11 @@ class HostsFileTest {
 
     @Test
     void everyBadLineIsNumberedAsSedWould() {
-        var file = new HostsFile(
+        var file = parse(
                 "T\ritle\nDomain\r\n\"v\r\rpn.example\"\r\na.example\r\n\"x\"y\r\nb..example\r\n\"open\r\nc.example\r\nd:80\r\n");
 
         assertThat(file.problems()).extracting(Problem::line).containsExactly(3L, 5L, 6L, 7L, 9L);
-        assertThat(new HostsFile("a.example\rb..example\r").problems())
+        assertThat(parse("a.example\rb..example\r").problems())
                 .extracting(Problem::line)
                 .containsExactly(2L);
         assertProblem("a.example,x\nb.example,y\n", "line 1: a file with several columns");
@@ -106,32 +135,32 @@ class HostsFileTest {
 
     @Test
     void onlyALineThatCannotMisleadAboutOthersMayBeSkipped() {
-        var file = new HostsFile("hostname,app\na.example,x\nb..example\nc.example,x\na.example,y\n");
+        var file = parse("hostname,app\na.example,x\nb..example\nc.example,x\na.example,y\n");
 
         assertThat(file.problems()).hasSize(2).allMatch(Problem::skippable);
         assertThat(file.assignments()).containsExactly(new Assignment("c.example", "x"));
         for (String text :
                 List.of("hostname,app\napp,hostname\nx.y,b.example\n", "hostname,note\na.example,\"see\nb.example\n")) {
-            assertThat(new HostsFile(text).problems()).isNotEmpty().noneMatch(Problem::skippable);
+            assertThat(parse(text).problems()).isNotEmpty().noneMatch(Problem::skippable);
         }
     }
 
     @Test
     void likelyMistakesArePointedOut() {
-        assertThat(new HostsFile("hostname,application\na.example,shop\n").warnings())
+        assertThat(parse("hostname,application\na.example,shop\n").warnings())
                 .singleElement()
                 .asString()
                 .contains("[application]");
-        assertThat(new HostsFile("hostname,app\na.example,shop\nb.example,Shop\n").warnings())
+        assertThat(parse("hostname,app\na.example,shop\nb.example,Shop\n").warnings())
                 .singleElement()
                 .asString()
                 .contains("line 3: shop and Shop");
-        assertThat(new HostsFile("").warnings()).containsExactly("it has no hostnames");
+        assertThat(parse("").warnings()).containsExactly("it has no hostnames");
     }
 
     @Property(tries = 3000)
     void anyTextGivesValidNamesOrProblems(@ForAll("fragments") List<String> fragments) {
-        var file = new HostsFile(String.join("", fragments));
+        var file = parse(String.join("", fragments));
 
         assertThat(file.problems()).allMatch(problem -> problem.toString().matches("line [1-9]\\d*: .+"));
         assertThat(file.assignments()).allSatisfy(assignment -> {
@@ -167,6 +196,6 @@ class HostsFileTest {
     }
 
     private static void assertProblem(String text, String start) {
-        assertThat(new HostsFile(text).problems()).singleElement().asString().startsWith(start);
+        assertThat(parse(text).problems()).singleElement().asString().startsWith(start);
     }
 }

@@ -1,5 +1,7 @@
 package lamplighter.edge.admin;
 
+import lamplighter.protocol.state.catalog.SlotCounts;
+
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.routing.Decision;
@@ -36,7 +38,9 @@ public interface Fleet {
     @Nullable
     Mapping mapping(String hostname);
 
-    /** Every granted hostname. A million take some tenths of a second. */
+    SlotCounts counts();
+
+/** Every granted hostname. A million take some tenths of a second. */
     Iterable<HostRow> rows();
 
     /** The apps that have lately moved to another slot. */

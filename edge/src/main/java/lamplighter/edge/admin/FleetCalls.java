@@ -1,5 +1,9 @@
 package lamplighter.edge.admin;
 
+import lamplighter.protocol.state.roster.Member;
+
+import lamplighter.protocol.operator.status.BoxList;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class FleetCalls {
     private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(5);
 
-    /** Room for a second copy of the catalog beside the edge's own. */
-    private static final long HEAP_PER_HOSTNAME = 1024;
+    
 
     private static final String TARGET = "{\"boxes\": [NAME]} or {\"pool\": NAME}";
 
@@ -41,25 +44,20 @@ final class FleetCalls {
             @Nullable String pool) {}
 
     private final Survey<Status> status = new Survey<>(
-            operator -> checkRoom(operator).thenCompose(_ -> Status.read(operator.context(), operator.progress())));
-    private final Survey<Map<String, Long>> hostnamesByBox;
+            operator -> Status.read(operator.context(), operator.progress()));
+    private final Fleet fleet;
     private final Survey<Traffic> traffic =
             new Survey<>(operator -> Traffic.read(operator.context(), operator.progress()));
 
-    /** @param views where every hostname may be counted without delaying a change */
-    FleetCalls(Fleet fleet, Executor views) {
-        hostnamesByBox = new Survey<>(operator -> CompletableFuture.supplyAsync(() -> countHostnames(fleet), views)
-                .whenCompleteAsync((_, _) -> {}, operator.context().scheduler()));
-    }
+    FleetCalls(Fleet fleet) {
+this.fleet = fleet; }
 
     void addTo(AdminServer server, Calls calls) {
         server.get("/v1/fleet", calls.read(_ -> operator -> status.ask(operator).thenApply(FleetJson::status)))
                 .get(
                         "/v1/boxes",
                         calls.read(_ -> operator -> traffic.ask(operator)
-                                .thenCombine(
-                                        hostnamesByBox.ask(operator),
-                                        (read, counts) -> FleetJson.boxes(read.boxes(), counts))))
+                                .thenApply(read -> FleetJson.boxes(read.boxes(), BoxList.hostnamesByBox(fleet.counts(), this::serverOf)))))
                 .get("/v1/top", calls.read(this::top))
                 .get(
                         "/v1/cluster",
@@ -121,30 +119,7 @@ final class FleetCalls {
                 body.pool() == null ? null : Profile.checkName("pool", body.pool()));
     }
 
-    private static Map<String, Long> countHostnames(Fleet fleet) {
-        var bySlot = new HashMap<Integer, Long>();
-        fleet.rows().forEach(row -> bySlot.merge(row.slot(), 1L, Long::sum));
-        var byBox = new HashMap<String, Long>();
-        bySlot.forEach((slot, count) -> {
-            Holder holder = fleet.holder(slot);
-            if (holder != null) {
-                byBox.merge(holder.member().box(), count, Long::sum);
-            }
-        });
-        return byBox;
-    }
-
-    /** A report must not cost the edge its visitors. */
-    private static CompletableFuture<Void> checkRoom(Operator operator) {
-        return Session.once(operator.context(), session -> session.catalogs().head())
-                .thenAccept(catalog -> {
-                    long needed = catalog.head().hostnames() * HEAP_PER_HOSTNAME;
-                    if (needed > Runtime.getRuntime().maxMemory()) {
-                        throw new OperatorException(
-                                OperatorException.Kind.UNAVAILABLE,
-                                "this reads every hostname, for which the edge needs a heap of %d MiB; run the command instead"
-                                        .formatted(needed >> 20));
-                    }
-                });
-    }
+    private @Nullable Member serverOf(int slot) {
+Holder holder = fleet.holder(slot);
+return holder == null ? null : holder.member(); }
 }

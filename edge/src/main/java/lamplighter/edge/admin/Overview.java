@@ -1,5 +1,11 @@
 package lamplighter.edge.admin;
 
+import java.util.stream.IntStream;
+
+import java.util.Iterator;
+
+import lamplighter.protocol.state.catalog.SlotCounts;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +21,7 @@ import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
-/** {@code GET /v1/status}: all that the status page shows, from one pass over the catalog. */
+/** {@code GET /v1/status}: all that the status page shows. */
 record Overview(
         String edge,
         String pool,
@@ -39,59 +45,46 @@ record Overview(
     /** @param others how many more hostnames moved with this one */
     record Move(String hostname, int others, String from, String to, long generation, long seconds) {}
 
-    /** The catalog, counted by slot. */
-    private static final class SlotCounts {
-        final int[] hostnames;
-        final String[] examples;
-        final PriorityQueue<HostRow> longestDark;
-        int total;
-        int dark;
-
-        SlotCounts(Fleet fleet, SlotWatch watch, int slots, long now) {
-            hostnames = new int[slots];
-            examples = new String[slots];
-            longestDark = new PriorityQueue<>(Comparator.comparing((HostRow row) -> watch.darkFor(row.slot(), now)));
-            for (HostRow row : fleet.rows()) {
-                total++;
-                if (row.slot() < slots && hostnames[row.slot()]++ == 0) {
-                    examples[row.slot()] = row.name();
-                }
-                if (watch.holder(row.slot()) == null) {
-                    dark++;
-                    longestDark.add(row);
-                    if (longestDark.size() > LISTED) {
-                        longestDark.remove();
-                    }
-                }
+    /** The first hostnames of these slots, and no more than that many of each. */
+    private static List<HostRow> examples(Fleet fleet, Map<Integer, Integer> wanted) {
+        var found = new ArrayList<HostRow>();
+        var left = new HashMap<>(wanted);
+        for (Iterator<HostRow> rows = fleet.rows().iterator(); !left.isEmpty() && rows.hasNext(); ) {
+            HostRow row = rows.next();
+            if (left.containsKey(row.slot())) {
+                found.add(row);
+                left.computeIfPresent(row.slot(), (_, count) -> count > 1 ? count - 1 : null);
             }
         }
+        return found;
     }
 
     static Overview of(EdgeProfile edge, Fleet fleet, SlotWatch watch, long now) {
         Roster roster = fleet.roster();
-        var counts = new SlotCounts(fleet, watch, roster.slots(), now);
+        SlotCounts counts = fleet.counts();
+        List<Integer> darkSlots = IntStream.range(0, counts.slots()).filter(slot -> counts.hostnamesIn(slot) > 0 && watch.holder(slot) == null).boxed()
+                .sorted(Comparator.comparing((Integer slot) -> watch.darkFor(slot, now)).reversed()).toList();
         return new Overview(
                 edge.name(),
                 edge.pool(),
                 roster.epoch(),
                 fleet.trouble(),
-                counts.total,
-                counts.dark,
+                Math.toIntExact(counts.hostnames()), darkSlots.stream().mapToInt(counts::hostnamesIn).sum(),
                 boxes(roster, fleet, watch, counts),
-                dark(fleet, watch, counts, now),
+                dark(fleet, watch, counts, darkSlots, now),
                 roster.departures().reversed().stream()
                         .limit(LISTED)
                         .map(gone -> new Departure(gone.box(), gone.at().toString(), gone.cause()))
                         .toList(),
-                moves(watch, counts, now));
+                moves(fleet, watch, counts, now));
     }
 
     private static List<Box> boxes(Roster roster, Fleet fleet, SlotWatch watch, SlotCounts counts) {
         Map<String, Integer> loads = new HashMap<>();
-        for (int slot = 0; slot < counts.hostnames.length; slot++) {
+        for (int slot = 0; slot < counts.slots(); slot++) {
             Holder holder = watch.holder(slot);
             if (holder != null) {
-                loads.merge(holder.member().incarnation(), counts.hostnames[slot], Integer::sum);
+                loads.merge(holder.member().incarnation(), counts.hostnamesIn(slot), Integer::sum);
             }
         }
         return roster.members().stream()
@@ -107,9 +100,13 @@ record Overview(
                 .toList();
     }
 
-    private static List<Dark> dark(Fleet fleet, SlotWatch watch, SlotCounts counts, long now) {
-        List<Dark> dark = new ArrayList<>();
-        for (HostRow row : counts.longestDark) {
+    private static List<Dark> dark(Fleet fleet, SlotWatch watch, SlotCounts counts, List<Integer> slots, long now) {
+        var wanted = new HashMap<Integer, Integer>();
+        for (int i = 0, left = LISTED; i < slots.size() && left > 0; i++) {
+            wanted.put(slots.get(i), Math.min(left, counts.hostnamesIn(slots.get(i))));
+            left -= counts.hostnamesIn(slots.get(i));
+        }
+        List<Dark> dark = new ArrayList<>(); for (HostRow row : examples(fleet, wanted)) {
             if (Lookup.of(fleet, row.name()).fields().get("refused") instanceof String reason) {
                 dark.add(new Dark(
                         row.name(), reason, watch.darkFor(row.slot(), now).toSeconds()));
@@ -119,13 +116,13 @@ record Overview(
         return dark;
     }
 
-    private static List<Move> moves(SlotWatch watch, SlotCounts counts, long now) {
-        return watch.moves().stream()
-                .filter(move -> move.slot() < counts.hostnames.length && counts.hostnames[move.slot()] > 0)
-                .limit(LISTED)
-                .map(move -> new Move(
-                        counts.examples[move.slot()],
-                        counts.hostnames[move.slot()] - 1,
+    private static List<Move> moves(Fleet fleet, SlotWatch watch, SlotCounts counts, long now) {
+        var moves = watch.moves().stream().filter(move -> counts.hostnamesIn(move.slot()) > 0).limit(LISTED).toList();
+        var wanted = new HashMap<Integer, Integer>();
+        moves.forEach(move -> wanted.put(move.slot(), 1));
+        var names = new HashMap<Integer, String>();
+        examples(fleet, wanted).forEach(row -> names.put(row.slot(), row.name()));
+        return moves.stream().map(move -> new Move(names.getOrDefault(move.slot(), ""), counts.hostnamesIn(move.slot()) - 1,
                         move.from(),
                         move.to(),
                         move.generation(),

@@ -1,5 +1,7 @@
 package lamplighter.edge.admin;
 
+import lamplighter.protocol.state.catalog.SlotCounts;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,7 +136,13 @@ final class FakeFleet implements Fleet {
     }
 
     @Override
-    public Iterable<HostRow> rows() {
+    public SlotCounts counts() {
+        var tally = new SlotCounts.Tally(SlotCounts.NONE);
+        rows().forEach(row -> tally.replace(null, row));
+        return tally.counts();
+    }
+
+    @Override public Iterable<HostRow> rows() {
         return catalog.values();
     }
 }

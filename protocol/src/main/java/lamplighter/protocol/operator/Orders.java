@@ -80,6 +80,11 @@ public final class Orders {
                 .add(order, limit, () -> completedFuture(true), new SlotOrders.Drafting(app, drafter));
     }
 
+    /** Completes once the slot's owner, if it has one, has answered an order that does nothing. */
+    public CompletableFuture<Binding> probe(int slot) {
+        return give(slot, new Order.Restart(AppId.random(context), ""), USUAL_LIMIT);
+    }
+
     /** The app's state, as {@link Slots#stateOf} has it. A page counts as lost only if the slot's owner has no copy either. */
     public CompletableFuture<SavedState> stateOf(AppId app, Binding binding) {
         Supplier<CompletableFuture<SavedState>> stored =

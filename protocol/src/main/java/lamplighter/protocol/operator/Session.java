@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -50,20 +52,26 @@ public final class Session {
     private @Nullable Roster firstRoster;
 
     public Session(Context outer) {
+this(outer, CatalogReader.Known.NONE);
+}
+
+public Session(Context outer, CatalogReader.Known pages) {
         deadline = new CommandDeadline(outer, this::fail);
         context = new Budget(deadline.context(), () -> rosters().roster().timings(), () -> true)
                 .as(Priority.HOUSEKEEPING);
         rosters = new RosterFollower(context, () -> {});
-        catalogs = new CatalogReader(context);
+        catalogs = new CatalogReader(context, pages);
         headCopy = new SpareCopy<>(context, CatalogHead.COPY_KEY, CatalogHead.class, CatalogHead::version);
         choicesCopy = RosterChoices.spareCopy(context);
     }
 
     /** Runs the work in a session of its own, and leaves nothing running afterwards. */
     public static <T> CompletableFuture<T> once(Context outer, Function<Session, CompletableFuture<T>> work) {
-        var session = new Session(outer);
-        return session.run(work).whenComplete((_, _) -> session.deadline.end());
-    }
+        return new Session(outer).runLast(work); }
+
+    /** Runs the work, and then ends the session. */
+    public <T> CompletableFuture<T> runLast(Function<Session, CompletableFuture<T>> work) {
+        return run(work).whenComplete((_, _) -> deadline.end()); }
 
     /** A failure ends the session, since what it has read can no longer be trusted. */
     public <T> CompletableFuture<T> run(Function<Session, CompletableFuture<T>> work) {
@@ -179,9 +187,8 @@ public final class Session {
         return read;
     }
 
-    /** The catalog with these pages. The roster is read beside it, and its objection comes first. */
-    public CompletableFuture<Catalog> catalog(IntStream pages) {
-        var catalog = catalogs.read(pages);
+    /** The catalog with these ranges. The roster is read beside it, and its objection comes first. */
+    public CompletableFuture<Catalog> catalog(Collection<Range> ranges) { var catalog = catalogs.read(ranges);
         return roster().thenCompose(_ -> catalog);
     }
 

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 
@@ -271,7 +273,7 @@ class InterruptedCommandsTest {
     private static Map<String, Object> result(TestCluster cluster) {
         cluster.world.runFor(Duration.ofSeconds(3));
         var result = new TreeMap<String, Object>();
-        Catalog catalog = cluster.world.await(new CatalogReader(cluster.context).read(PageRef.namePages()));
+        Catalog catalog = cluster.world.await(new CatalogReader(cluster.context).read(List.of(Range.NAMES)));
         HostRow.among(catalog.rows().toList())
                 .forEach(row -> result.put(row.name() + " in " + row.app(), row.status()));
         Roster roster = cluster.status().roster();

@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent.slots;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +14,7 @@ import lamplighter.protocol.state.catalog.PageRef;
 
 /** Reads the catalog's pages of a box's own slots, which no request waits for. Slots that ask together share a read, and no page is kept. */
 final class SlotCatalog {
-    private static final int PAGES_AT_ONCE = 8;
+    private static final int SLOTS_AT_ONCE = 16;
 
     private final Context context;
     private final CatalogReader reader;
@@ -26,7 +28,7 @@ final class SlotCatalog {
 
     /** A version with the slot's page, read after this call. It is empty if the catalog is damaged, which is for edges to report. */
     CompletableFuture<Optional<Catalog>> read(int slot) {
-        var answer = waiting.computeIfAbsent(PageRef.ofSlot(slot), _ -> new CompletableFuture<>());
+        var answer = waiting.computeIfAbsent(slot, _ -> new CompletableFuture<>());
         context.scheduler().execute(this::readWaiting);
         return answer;
     }
@@ -36,9 +38,9 @@ final class SlotCatalog {
             return;
         }
         reading = true;
-        List<Integer> pages = waiting.keySet().stream().limit(PAGES_AT_ONCE).toList();
-        var answers = pages.stream().map(waiting::remove).toList();
-        var _ = reader.read(pages.stream().mapToInt(Integer::intValue)).whenComplete((catalog, _) -> {
+        List<Integer> slots = waiting.keySet().stream().limit(SLOTS_AT_ONCE).toList();
+var answers = slots.stream().map(waiting::remove).toList();
+        var _ = reader.read(slots.stream().map(Range::ofSlot).toList()).whenComplete((catalog, _) -> {
             answers.forEach(answer -> answer.complete(Optional.ofNullable(catalog)));
             reading = false;
             readWaiting();

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.apps;
 
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -140,11 +142,7 @@ public final class AppMove {
     }
 
     private CompletableFuture<Boolean> isAlone(int slot) {
-        return session.catalog(IntStream.of(PageRef.ofSlot(slot)))
-                .thenApply(catalog -> catalog.rowsOfSlots(Set.of(slot)).stream()
-                                .filter(AppRow.class::isInstance)
-                                .count()
-                        <= 1);
+        return session.catalog(List.of()).thenApply(catalog -> catalog.head().counts().appsIn(slot) <= 1);
     }
 
     private static CompletableFuture<String> quietest(

@@ -78,7 +78,7 @@ public final class ClassMove {
         return awaitBox(session, slot).thenCompose(_ -> changes.moveApp(row, slot, next));
     }
 
-    private static CompletableFuture<Void> awaitBox(Session session, int slot) {
+    static CompletableFuture<Void> awaitBox(Session session, int slot) {
         return session.await(
                 Orders.USUAL_LIMIT,
                 () -> "slot %d has not reached a box that its apps may use, but is on its way; see 'lamplighter status'"

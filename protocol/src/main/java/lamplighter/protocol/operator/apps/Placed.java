@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.apps;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -28,7 +30,7 @@ record Placed(Binding binding, Roster roster) {
 
     /** The app of that name, once any move of it that was under way is over. */
     static CompletableFuture<AppRow> app(Session session, HostChanges changes, String name) {
-        return session.catalog(IntStream.of(PageRef.ofName(name))).thenCompose(catalog -> {
+        return session.catalog(List.of(Range.ofName(name))).thenCompose(catalog -> {
             AppRow app = catalog.app(name);
             if (app == null || app.isDeleting()) {
                 throw new OperatorException(

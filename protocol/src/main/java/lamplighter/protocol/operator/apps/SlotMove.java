@@ -83,9 +83,8 @@ final class SlotMove {
         if (own.length > 0) {
             int slot = own[session.context().random().nextInt(own.length)];
             passedOver.add(slot); // A slot that is too busy to be rebalanced may never reach its heir.
-            // The app is not there, so this does nothing. But it must not be stopped for a box that has just died.
-            return orders.give(
-                            slot, new Order.Restart(app.id(), session.context().uniqueId()), Orders.USUAL_LIMIT)
+            // The app must not be stopped for a box that has just died.
+            return orders.probe(slot)
                     .thenCompose(answer -> target.asOwner().equals(answer.owner())
                             ? completedFuture(slot)
                             : session.roster().thenCompose(_ -> slotFor(app, wanted)));

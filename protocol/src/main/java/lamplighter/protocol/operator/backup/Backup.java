@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.backup;
 
+import java.util.stream.Gatherers;
+
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
@@ -40,7 +44,9 @@ public final class Backup {
     /** @param lostApps the names of the apps whose state the bucket had lost */
     public record Result(StoreTime at, long apps, long hostnames, long bytes, List<String> lostApps) {}
 
-    private final Session session;
+    private static final int ROWS_IN_A_FILE = 50_000;
+
+private final Session session;
     private final Slots slots;
     private final BackupWriter writer;
     private final Progress progress;
@@ -58,7 +64,7 @@ public final class Backup {
         return Session.once(
                 context,
                 session ->
-                        session.catalog(PageRef.slotPages()).thenCompose(new Backup(session, archive, progress)::run));
+                        session.catalog(List.of(Range.SLOTS)).thenCompose(new Backup(session, archive, progress)::run));
     }
 
     private CompletableFuture<Result> run(Catalog first) {
@@ -69,7 +75,7 @@ public final class Backup {
                         SlotContents.SLOTS_AT_ONCE,
                         slot -> copy(slot, first.head().version()))
                 .thenCompose(_ -> session.catalogs().head())
-                .thenCompose(last -> session.catalogs().pages(last, PageRef.slotPages(), first))
+                .thenCompose(last -> session.catalogs().pages(last, List.of(Range.SLOTS), first))
                 .thenCompose(last -> copyNewcomers(first, last)
                         .thenCompose(_ -> session.roster())
                         .thenApply(roster -> {
@@ -79,9 +85,7 @@ public final class Backup {
                                         OperatorException.Kind.UNAVAILABLE,
                                         "the bucket was recovered or restored meanwhile; make a new backup");
                             }
-                            PageRef.slotPages()
-                                    .forEach(page ->
-                                            writer.rows(last.rowsIn(page).toList()));
+                            last.rowsIn(Range.SLOTS).gather(Gatherers.windowFixed(ROWS_IN_A_FILE)).forEach(writer::rows);
                             return writer.finish(new Manifest.Fleet(
                                     began,
                                     roster.longestRide().isPositive()
@@ -165,7 +169,7 @@ public final class Backup {
         if (!found.isNone() || binding.fenceOf(app.id()) <= catalog) {
             return completedFuture(found);
         }
-        return session.catalogs().read(IntStream.of(PageRef.ofName(app.name()))).thenCompose(later -> {
+        return session.catalogs().read(List.of(Range.ofName(app.name()))).thenCompose(later -> {
             AppRow now = later.app(app.name());
             if (now == null
                     || now.isDeleting()

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.fleet;
 
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -23,7 +25,7 @@ public final class ClusterSettings {
     public static CompletableFuture<View> show(Context context) {
         return Session.once(
                 context,
-                session -> session.catalog(IntStream.empty())
+                session -> session.catalog(List.of())
                         .thenApply(catalog -> new View(
                                 requireNonNull(session.rosters().head()).cluster(),
                                 session.rosters().roster(),

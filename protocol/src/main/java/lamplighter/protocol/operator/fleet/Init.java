@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.fleet;
 
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -35,21 +37,27 @@ public final class Init {
     private final Session session;
     private final Context context;
 
-    private Init(Session session) {
+    private final int pageSize;
+
+private Init(Session session, int pageSize) {
+this.pageSize = pageSize;
         this.session = session;
         this.context = session.context();
     }
 
     public static CompletableFuture<Result> run(Context context, int slotLimit) {
-        return Session.once(context, session -> new Init(session).run(slotLimit));
-    }
+        return run(context, slotLimit, CatalogHead.USUAL_PAGE_SIZE); }
+
+    /** @param pageSize the catalog's. Tests use small ones, so that a few apps make pages split. */
+    public static CompletableFuture<Result> run(Context context, int slotLimit, int pageSize) {
+        return Session.once(context, session -> new Init(session, pageSize).run(slotLimit)); }
 
     private CompletableFuture<Result> run(int slotLimit) {
         return Futures.get(context, Cluster.KEY, null)
                 .thenCompose(found -> found instanceof GetResult.Missing(StoreTime now)
                         ? hasBeenInUse().thenCompose(used -> used ? refuse() : create(slotLimit, now))
                         : completedFuture(false))
-                .thenCompose(created -> session.catalog(IntStream.empty())
+                .thenCompose(created -> session.catalog(List.of())
                         .thenCompose(catalog -> saveChoices()
                                 .thenApply(_ -> new Result(
                                         requireNonNull(session.rosters().head()).cluster(),
@@ -87,7 +95,7 @@ public final class Init {
     private CompletableFuture<Boolean> create(int slotLimit, StoreTime now) {
         var roster = RosterHead.fresh(
                 context.uniqueId(), context.uniqueId(), now, Change.restarting(0, Settings.DEFAULT, 0, Set.of()));
-        return createOrRead(CatalogHead.KEY, CatalogHead.empty(slotLimit, context.uniqueId()), CatalogHead.class)
+        return createOrRead(CatalogHead.KEY, CatalogHead.empty(slotLimit, pageSize, context.uniqueId()), CatalogHead.class)
                 .thenCompose(catalog -> catalog.apps() == 0
                         ? createOrRead(RosterHead.KEY, roster, RosterHead.class)
                                 .thenCompose(head -> Futures.write(

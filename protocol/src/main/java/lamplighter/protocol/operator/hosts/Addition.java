@@ -1,5 +1,15 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.catalog.Range;
+
+import lamplighter.protocol.kernel.packed.HashIndex;
+
+import java.util.function.ObjIntConsumer;
+
+import java.util.LinkedHashSet;
+
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -29,23 +39,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides an addition of hostnames, for all of them in one commit. No hostname gets an app that exists, and so its state,
  * unless the assignment has that app's id or the operator says so (rule 16).
+ *
+ * <p>There may be millions, so it keeps no object for an assignment, only its place in the list.
  */
 final class Addition {
     /** @param isMade false if nothing has changed yet, because the work is that of deletions which must end first */
     record Decision(Settlement.Work work, HostChanges.Added result, boolean isMade) {}
+
+    /** All of an app's rows are in memory when it is shown, moved or deleted. */
+    private static final int MOST_FOR_ONE_APP = 1_000_000;
+
+    private static final int BETWEEN_REPORTS = 10_000;
 
     private final Context context;
     private final List<Assignment> assignments;
     private final Permits permits;
     private final FirstRead firstRead;
 
-    /** The assignments that were true at the first read. Whatever has become of them since is left alone. */
-    private final BitSet alreadyTrue = new BitSet();
+    private final Progress progress;
 
-    /** The apps that the other assignments meant at the first read. */
-    private final Map<String, AppId> meant = new HashMap<>();
+    /** As it was first read. An assignment that was true then is left alone, whatever has become of it since. */
+    private @Nullable Catalog first;
 
-    Addition(Context context, List<Assignment> assignments, Permits permits, FirstRead firstRead) {
+    Addition(Context context, List<Assignment> assignments, Permits permits, FirstRead firstRead, Progress progress) {
+        this.progress = progress;
         this.context = context;
         this.assignments = assignments;
         this.permits = permits;
@@ -65,61 +82,69 @@ final class Addition {
                 .filter(Objects::nonNull)
                 .map(HostRow::app));
         if (firstRead.note(draft)) {
-            fixTargets(draft.stored());
+            first = draft.stored();
         }
-        List<Assignment> due = due(draft);
-        int taken = (int) due.stream()
-                .filter(one -> draft.granted(one.hostname()) != null)
-                .count();
-        var result = new HostChanges.Added(due.size() - taken, taken, assignments.size() - due.size());
-        List<AppRef> deleting = due.stream()
-                .map(assignment -> draft.app(assignment.appOrDefault()))
-                .filter(Objects::nonNull)
-                .filter(AppRow::isDeleting)
-                .map(AppRow::ref)
-                .distinct()
-                .toList();
-        if (!deleting.isEmpty()) {
-            return new Decision(Settlement.workOf(draft, List.of(), deleting), result, false);
-        }
-        HoldLimit.check(
-                roster,
-                due.stream()
-                        .map(one -> servedByAnother(draft, one))
-                        .filter(Objects::nonNull)
-                        .toList());
-
-        Map<String, AppId> ids = idsIn(due);
-        for (Assignment assignment : due) {
-            String app = assignment.appOrDefault();
-            if (draft.app(app) == null) {
-                draft.createApp(
-                        app, Objects.requireNonNullElseGet(ids.get(app), () -> AppId.random(context)), Constraint.NONE);
+        Function<String, List<Row>> atFirst = draft.stored().equals(first) ? draft::storedRows : requireNonNull(first)::named;
+        var unsettled = new LinkedHashSet<String>();
+        var due = new BitSet();
+        due.set(0, assignments.size());
+        var apps = new AppChoice(draft, permits.adopt(), atFirst, assignments);
+        each(due, "Comparing", (one, index) -> {
+            if (isTrue(one, atFirst) || isTrue(one, draft::rows)) {
+                due.clear(index);
+                noteIfLeaving(draft, one.hostname(), unsettled);
+            } else {
+                apps.note(one, index);
             }
+        });
+        apps.findIdsInUse();
+        var checks = new Checks(draft, apps, due);
+        each(due, "Checking", checks::check);
+        checks.refuseIfAny();
+        int all = due.cardinality();
+        var result = new HostChanges.Added(all - checks.taken, checks.taken, assignments.size() - all);
+        if (!checks.deleting.isEmpty()) {
+            return new Decision(Settlement.workOf(draft, List.of(), checks.deleting), result, false);
         }
-        // Wildcards go last, so that no name has to leave one that has never been live.
-        due.stream()
-                .sorted(Comparator.comparing(one -> Hostname.isWildcard(one.hostname())))
-                .forEach(one -> Grants.grant(draft, one.hostname(), requireNonNull(draft.app(one.appOrDefault()))));
-        return new Decision(
-                Settlement.workOf(
-                        draft,
-                        assignments.stream()
-                                .map(Assignment::hostname)
-                                .distinct()
-                                .toList(),
-                        List.of()),
-                result,
-                true);
+        HoldLimit.check(roster, checks.served);
+        make(draft, due, apps.ids(), unsettled);
+        return new Decision(Settlement.workOf(draft, unsettled, List.of()), result, true);
     }
 
-    private void fixTargets(Catalog stored) {
-        for (int i = 0; i < assignments.size(); i++) {
-            Assignment assignment = assignments.get(i);
-            alreadyTrue.set(i, isTrue(assignment, stored::named));
-            AppRow app = alreadyTrue.get(i) ? null : stored.app(assignment.appOrDefault());
-            if (app != null && !app.isDeleting()) {
-                meant.put(app.name(), app.id());
+    private void make(CatalogDraft draft, BitSet due, AppChoice.Ids ids, Set<String> unsettled) {
+        ObjIntConsumer<Assignment> grant = (one, _) -> {
+            Grants.grant(draft, one.hostname(), requireNonNull(draft.app(one.appOrDefault())));
+            noteIfLeaving(draft, one.hostname(), unsettled);
+        };
+        // Wildcards go last, so that no name has to leave one that has never been live.
+        var wildcards = new BitSet();
+        each(due, "Adding", (one, index) -> {
+            String app = one.appOrDefault();
+            if (draft.app(app) == null) {
+                draft.createApp(app, Objects.requireNonNullElseGet(ids.of(app), () -> AppId.random(context)), Constraint.NONE);
+            }
+            if (Hostname.isWildcard(one.hostname())) {
+                wildcards.set(index);
+            } else {
+                grant.accept(one, index);
+            }
+        });
+        each(wildcards, "Adding wildcards", grant);
+    }
+
+    private void each(BitSet which, String stage, ObjIntConsumer<Assignment> step) {
+        for (int index = which.nextSetBit(0); index >= 0; index = which.nextSetBit(index + 1)) {
+            step.accept(assignments.get(index), index);
+            if ((index + 1) % BETWEEN_REPORTS == 0) {
+                progress.update(stage, index + 1L, assignments.size());
+            }
+        }
+    }
+
+    private static void noteIfLeaving(CatalogDraft draft, String hostname, Set<String> unsettled) {
+        for (Row row : draft.rows(hostname)) {
+            if (row instanceof HostRow host && host.isLeaving()) {
+                unsettled.add(hostname);
             }
         }
     }
@@ -135,47 +160,79 @@ final class Addition {
                                 .equals(assignment.id()));
     }
 
-    private static @Nullable HostRow servedByAnother(CatalogDraft draft, Assignment assignment) {
-        HostRow serving = Grants.taker(draft, assignment.hostname());
-        return serving != null && serving.isLive() && !serving.app().equals(assignment.appOrDefault()) ? serving : null;
-    }
+    /** What a look at each assignment that is not yet true finds. It leaves one for each hostname among those that are due. */
+    private final class Checks {
+        private final CatalogDraft draft;
+        private final AppChoice apps;
+        private final BitSet due;
+        private final HashIndex<String> byHostname = new HashIndex<>(index -> assignments.get(index).hostname());
+        private final HashIndex<String> byApp = new HashIndex<>(index -> assignments.get(index).appOrDefault());
 
-    /** By app, the first id that is given for it. */
-    private static Map<String, AppId> idsIn(List<Assignment> due) {
-        var ids = new HashMap<String, AppId>();
-        due.stream().filter(one -> one.id() != null).forEach(one -> ids.putIfAbsent(one.appOrDefault(), one.id()));
-        return ids;
-    }
+        /** How many more hostnames each app that is named has room for, at the index of its first assignment. */
+        private final int[] room = new int[assignments.size()];
 
-    /** The assignments that are not yet true, one for each hostname. Throws if any of them may not be made. */
-    private List<Assignment> due(CatalogDraft draft) {
-        List<Assignment> untrue = IntStream.range(0, assignments.size())
-                .filter(i -> !alreadyTrue.get(i))
-                .mapToObj(assignments::get)
-                .filter(assignment -> !isTrue(assignment, draft::rows))
-                .toList();
-        var apps = new AppChoice(draft, permits.adopt(), meant, idsIn(untrue));
-        var due = new LinkedHashMap<String, Assignment>();
-        var invalid = new ArrayList<OperatorException.Problem>();
-        var conflicts = new ArrayList<OperatorException.Problem>();
-        for (Assignment assignment : untrue) {
+        private final List<OperatorException.Problem> invalid = new ArrayList<>();
+        private final List<OperatorException.Problem> conflicts = new ArrayList<>();
+        private final Set<AppRef> deleting = new LinkedHashSet<>();
+
+        /** The rows by which other apps serve the hostnames. */
+        private final List<HostRow> served = new ArrayList<>();
+
+        private int taken;
+
+        Checks(CatalogDraft draft, AppChoice apps, BitSet due) {
+            this.draft = draft;
+            this.apps = apps;
+            this.due = due;
+        }
+
+        void check(Assignment assignment, int index) {
             String hostname = assignment.hostname();
+            int twin = byHostname.putIfAbsent(hostname, index);
             String fault = draft.granted(hostname) == null ? fault(assignment) : null;
-            String conflict = conflict(draft, assignment, due.putIfAbsent(hostname, assignment));
+            String conflict = conflict(draft, assignment, twin == index ? null : assignments.get(twin));
             conflict = conflict != null ? conflict : apps.objectionTo(assignment);
             if (fault != null) {
                 invalid.add(new OperatorException.Problem(hostname, fault));
             } else if (conflict != null) {
                 conflicts.add(new OperatorException.Problem(hostname, conflict));
+            } else if (twin != index) {
+                due.clear(index);
+            } else {
+                count(assignment, index);
             }
         }
-        if (!invalid.isEmpty()) {
-            invalid.addAll(conflicts);
-            throw new OperatorException(OperatorException.Kind.INVALID, invalid);
-        } else if (!conflicts.isEmpty()) {
-            throw new OperatorException(OperatorException.Kind.CONFLICT, conflicts);
+
+        private void count(Assignment assignment, int index) {
+            String name = assignment.appOrDefault();
+            HostRow serving = Grants.taker(draft, assignment.hostname());
+            taken += serving != null && serving.name().equals(assignment.hostname()) ? 1 : 0;
+            if (serving != null && serving.isLive() && !serving.app().equals(name)) {
+                served.add(serving);
+            }
+            AppRow app = draft.app(name);
+            if (app != null && app.isDeleting()) {
+                deleting.add(app.ref());
+            } else if (assignment.app() != null) {
+                int firstOfApp = byApp.putIfAbsent(name, index);
+                if (firstOfApp == index) {
+                    room[index] = Math.max(0, MOST_FOR_ONE_APP - draft.stored().leastNamesIn(Range.ofName(name)));
+                }
+                if (room[firstOfApp]-- == 0) {
+                    throw new OperatorException(OperatorException.Kind.CONFLICT,
+ "app %s has no room for over a million hostnames, and nothing was changed; use a wildcard or more apps".formatted(name));
+                }
+            }
         }
-        return List.copyOf(due.values());
+
+        void refuseIfAny() {
+            if (!invalid.isEmpty()) {
+                invalid.addAll(conflicts);
+                throw new OperatorException(OperatorException.Kind.INVALID, invalid);
+            } else if (!conflicts.isEmpty()) {
+                throw new OperatorException(OperatorException.Kind.CONFLICT, conflicts);
+            }
+        }
     }
 
     /** Only for new hostnames, so that one that is in the catalog can always be exported, imported and moved. */

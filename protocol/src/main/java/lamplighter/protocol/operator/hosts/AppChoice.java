@@ -1,5 +1,17 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.catalog.Row;
+
+import lamplighter.protocol.state.catalog.Range;
+
+import lamplighter.protocol.kernel.packed.HashIndex;
+
+import java.util.function.Function;
+
+import java.util.Objects;
+
+import java.util.List;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -13,38 +25,61 @@ import org.jspecify.annotations.Nullable;
 final class AppChoice {
     private final CatalogDraft draft;
     private final boolean adopt;
-    private final Map<String, AppId> meant;
-    private final Map<String, AppId> given;
+    private final Function<String, List<Row>> atFirst;
+    private final List<Assignment> assignments;
+    private final Ids given;
 
-    /** For each id that is given to a new app, the name of the first such app. */
-    private final Map<AppId, String> newApps = new HashMap<>();
+    /** For each id that is given to a new app, the first such assignment. */
+    private final HashIndex<AppId> newApps;
 
     /** The catalog's rows that have those ids already. */
     private final Map<AppId, AppRow> inUse = new HashMap<>();
 
-    /**
-     * @param meant the apps that had these names at the command's first read
-     * @param given the first id that the command gives for each name
-     */
-    AppChoice(CatalogDraft draft, boolean adopt, Map<String, AppId> meant, Map<String, AppId> given) {
+    /** The first id that the command gives for each app. */
+    record Ids(List<Assignment> assignments, HashIndex<String> byApp) {
+        @Nullable
+        AppId of(String app) {
+            int index = byApp.find(app);
+            return index < 0 ? null : assignments.get(index).id();
+        }
+    }
+
+    /** @param atFirst each name's rows at the command's first read. It means the apps that had the names then. */
+    AppChoice(CatalogDraft draft, boolean adopt, Function<String, List<Row>> atFirst, List<Assignment> assignments) {
         this.draft = draft;
         this.adopt = adopt;
-        this.meant = meant;
-        this.given = given;
-        given.forEach((name, id) -> {
-            AppRow app = draft.app(name);
-            if (app == null || app.isDeleting()) {
-                newApps.putIfAbsent(id, name);
-            }
-        });
+        this.atFirst = atFirst;
+        this.assignments = assignments;
+        given = new Ids(assignments, new HashIndex<>(index -> assignments.get(index).appOrDefault()));
+        newApps = new HashIndex<>(index -> Objects.requireNonNull(assignments.get(index).id()));
+    }
+
+    /** First for each assignment that is not yet true, in order. */
+    void note(Assignment assignment, int index) {
+        AppId id = assignment.id();
+        if (id != null && given.byApp().putIfAbsent(assignment.appOrDefault(), index) == index && staying(draft.app(assignment.appOrDefault())) == null) {
+            var _ = newApps.putIfAbsent(id, index);
+        }
+    }
+
+    /** And then once. */
+    void findIdsInUse() {
         if (!newApps.isEmpty()) {
-            draft.need(PageRef.namePages());
-            Stream.concat(draft.stored().rows(), draft.changed().stream()).forEach(row -> {
-                if (row instanceof AppRow app && newApps.containsKey(app.id())) {
+            draft.need(List.of(Range.NAMES));
+            Stream.concat(draft.stored().rows(), draft.changed().rows()).forEach(row -> {
+                if (row instanceof AppRow app && newApps.find(app.id()) >= 0) {
                     inUse.merge(app.id(), app, (one, other) -> one.isGone() ? other : one);
                 }
             });
         }
+    }
+
+    Ids ids() {
+        return given;
+    }
+
+    private static @Nullable AppRow staying(@Nullable AppRow app) {
+        return app == null || app.isDeleting() ? null : app;
     }
 
     /** Null if it may. */
@@ -52,11 +87,11 @@ final class AppChoice {
     String objectionTo(Assignment assignment) {
         String name = assignment.appOrDefault();
         AppId id = assignment.id();
-        AppRow app = draft.app(name);
-        app = app == null || app.isDeleting() ? null : app;
-        if (id != null && !id.equals(given.get(name))) {
-            return "app %s is given two ids, %s and %s".formatted(name, given.get(name), id);
-        } else if (meant.containsKey(name) && (app == null || !app.id().equals(meant.get(name)))) {
+        AppRow app = staying(draft.app(name));
+AppRow meant = staying(AppRow.among(atFirst.apply(name)));
+        if (id != null && !id.equals(given.of(name))) {
+            return "app %s is given two ids, %s and %s".formatted(name, given.of(name), id);
+        } else if (meant != null && (app == null || !app.id().equals(meant.id()))) {
             return "app %s was deleted while this ran; try again to make a new app of that name".formatted(name);
         } else if (app != null && app.isBeingCreated()) {
             return AppRegistry.unfinished(app);
@@ -88,8 +123,9 @@ final class AppChoice {
 
     private @Nullable String objectionToId(String name, AppId id) {
         AppRow other = inUse.get(id);
-        if (!name.equals(newApps.get(id))) {
-            return "apps %s and %s are both given the id %s".formatted(newApps.get(id), name, id);
+String firstApp = assignments.get(newApps.find(id)).appOrDefault();
+        if (!name.equals(firstApp)) {
+            return "apps %s and %s are both given the id %s".formatted(firstApp, name, id);
         } else if (other == null) {
             return null;
         } else if (!other.isGone() && !(other.isDeleting() && other.name().equals(name))) {

@@ -63,7 +63,7 @@ public final class AppRegistry {
      * @param constraint is asked before anything is changed, and may refuse
      */
     public CompletableFuture<Read> create(AppId id, boolean defined, Function<Roster, Constraint> constraint) {
-        return writer.add(Stream.of(name), Progress.NONE, draft -> {
+        return writer.edit(Stream.of(name), Progress.NONE, draft -> {
                     var _ = firstRead.note(draft);
                     if (draft.app(name) == null) {
                         if (draft.rows(name).stream()

@@ -1,5 +1,13 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.catalog.PageRef;
+
+import lamplighter.protocol.state.catalog.Range;
+
+import java.util.Optional;
+
+import java.time.Duration;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
@@ -22,7 +30,7 @@ import lamplighter.protocol.state.catalog.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits some edits together. It prepares what their rows rely on (slots, ceilings, folded pages), and then writes the head on
+ * Commits some edits together. It prepares what their rows rely on (slots, ceilings, pages), and then writes the head on
  * the version that it read. If another writer came first, the edits run again on the new version, in a hurry. An attempt that is
  * slow all the same, or that keeps losing, first takes a {@link Reservation}. Whatever an interrupted commit leaves behind is
  * unused, and harmless.
@@ -30,23 +38,29 @@ import org.jspecify.annotations.Nullable;
 final class Batch {
     private static final int LOSSES_BEFORE_RESERVING = 6;
 
+    /** A commit that took longer looks at the head again, since a write that loses to many leaves its outcome unknown. */
+    private static final Duration SLOW = Duration.ofMillis(500);
+
     private final Session session;
     private final Context context;
     private final Raises raises;
     private final PageSweeper sweeper;
-    private final List<Edit<?>> edits;
+    private final BackgroundCompaction background;
+private final List<Edit<?>> edits;
     private final boolean rehearses;
     private final Reservation reservation;
 
-    private int losses;
+    private boolean inStream;
+private int losses;
     private LocalTick readAt = LocalTick.LONG_AGO;
 
-    Batch(Session session, Raises raises, PageSweeper sweeper, List<Edit<?>> edits, boolean rehearses) {
+    Batch(Session session, Raises raises, PageSweeper sweeper, BackgroundCompaction background, List<Edit<?>> edits, boolean rehearses) {
         this.session = session;
         this.context = session.context();
         this.raises = raises;
         this.sweeper = sweeper;
-        this.edits = edits;
+        this.background = background;
+this.edits = edits;
         this.rehearses = rehearses;
         reservation = new Reservation(session);
     }
@@ -54,37 +68,31 @@ final class Batch {
     /**
      * Completes with a head that has the edits' changes.
      *
-     * @param likely in a stream of commits, the head that the last one left, by which pages are read beside the head
+     * @param followsAnother whether the last commit has only just ended
      */
-    CompletableFuture<CatalogHead> commit(@Nullable CatalogHead likely) {
-        return attempt(
-                likely == null
-                        ? completedFuture(null)
-                        : session.catalogs()
-                                .pages(new Catalog(likely, new ETag(""), Map.of()), pagesFor(likely), null));
+    CompletableFuture<CatalogHead> commit(boolean followsAnother) {
+        inStream = followsAnother;
+        return attempt(null).whenComplete((_, _) -> reservation.stopRenewing());
     }
 
     /** Reads the roster, the head and the pages side by side: each round trip is paid twice by an edit that waits behind it. */
-    private CompletableFuture<CatalogHead> attempt(CompletableFuture<@Nullable Catalog> earlier) {
+    private CompletableFuture<CatalogHead> attempt(@Nullable Catalog earlier) {
         readAt = context.now();
         CatalogReader reader = session.catalogs();
         var read = reader.head()
                 .thenCompose(reservation::awaitOthers)
                 .thenCompose(catalog ->
-                        earlier.thenCompose(pages -> reader.pages(catalog, pagesFor(catalog.head()), pages)));
+                        reader.pages(catalog, ranges(), earlier == null ? catalog : earlier));
         return session.roster().thenCompose(_ -> read).thenCompose(this::draft);
     }
 
     private CompletableFuture<CatalogHead> lost(Catalog base) {
         losses++;
-        return attempt(completedFuture(base));
+        return attempt(base);
     }
 
-    private IntStream pagesFor(CatalogHead head) {
-        return IntStream.concat(
-                edits.stream().flatMapToInt(edit -> edit.pages.stream()),
-                Revision.likelyFolded(head, losses > 0 ? 0 : 2 * edits.size()));
-    }
+    private List<Range> ranges() {
+return edits.stream().flatMap(edit -> edit.ranges.stream()).toList(); }
 
     private CompletableFuture<CatalogHead> draft(Catalog base) {
         var draft = new CatalogDraft(base, session.rosters());
@@ -97,57 +105,63 @@ final class Batch {
             }
         }
         if (!isWhole) {
-            return session.catalogs().pages(base, pagesFor(base.head()), null).thenCompose(this::draft);
-        } else if (draft.changed().isEmpty() && draft.totals().equals(Revision.Totals.of(base.head()))) {
+            return session.catalogs().pages(base, ranges()).thenCompose(this::draft);
+        } else if (draft.changed().size() == 0 && draft.totals().equals(Revision.Totals.of(base.head()))) {
             return (rehearses ? completedFuture(true) : openSlots(draft))
                     .thenCompose(ready -> ready ? reservation.giveBack(base).thenApply(_ -> base.head()) : lost(base));
+        } else if (rehearses) {
+            return completedFuture(base.head());
         }
         CatalogDraft whole = draft;
-        return (rehearses ? Futures.done() : raises.apply(whole, this::progress)).thenCompose(_ -> revise(base, whole));
+        return raises.apply(whole, this::progress).thenCompose(_ -> revise(base, whole));
     }
 
     private CompletableFuture<CatalogHead> revise(Catalog base, CatalogDraft draft) {
-        List<Row> changed = draft.changed();
-        var revision = new Revision(base.head(), changed, draft.totals(), context.uniqueId(), losses > 0, draft.now());
+        Revision revision = draft.revision(context.uniqueId());
+        long rows = revision.changed().size();
+        List<PageRef> pages = background.pagesAfter(base.head());
+        boolean isSlow = revision.overflows(pages);
         // A small change overflows the log only after rivals have filled it.
-        boolean hasRivals = losses > 0 || changed.size() < base.head().log().size();
-        boolean reserves = (losses >= LOSSES_BEFORE_RESERVING || (revision.overflowed() && hasRivals))
-                && !reservation.isOurs(base.head());
-        List<Row> created =
-                edits.stream().flatMap(edit -> edit.created().stream()).toList();
-        return session.catalogs().pages(base, PageRoom.pagesOf(created), null).thenCompose(loaded -> {
-            if (!loaded.tag().equals(base.tag())) {
-                return lost(loaded);
-            } else if (refuseWhatDoesNotFit(draft, new PageRoom(loaded, revision, created))) {
-                return draft(loaded);
-            } else if (rehearses) {
-                return completedFuture(base.head());
-            }
-            return reserves
-                    ? reservation
-                            .take(revision, changed.size(), losses)
-                            .thenCompose(_ -> attempt(completedFuture(loaded)))
-                    : write(loaded, revision, openSlots(draft));
-        });
+        boolean hasRivals = losses > 0 || rows < base.head().unpaged().size();
+        if ((losses >= LOSSES_BEFORE_RESERVING || (isSlow && hasRivals)) && !reservation.isOurs(base.head())) {
+            return reservation.take(rows).thenCompose(_ -> attempt(base));
+        }
+        boolean compacts = isSlow || (!inStream && losses == 0 && revision.isDueForCompaction(pages));
+        CompletableFuture<Boolean> slotsReady = openSlots(draft);
+        return (compacts ? compact(base, revision) : completedFuture(Optional.of(pages)))
+                .thenCombine(slotsReady, (written, ready) -> written.filter(_ -> ready))
+                .thenCompose(written -> written.isEmpty() ? completedFuture(Optional.<CatalogHead>empty()) : write(base, revision, written.get()))
+                .thenCompose(landed -> landed.isPresent()
+                        ? completedFuture(landed.get())
+                        : (isSlow ? reservation.take(rows) : Futures.done()).thenCompose(_ -> lost(base)));
     }
 
-    /** Refuses the largest such edit, since the others may fit without it. Returns whether there was one. */
-    private boolean refuseWhatDoesNotFit(CatalogDraft draft, PageRoom room) {
-        return edits.stream()
-                .sorted(Comparator.comparingInt(edit -> -edit.created().size()))
-                .anyMatch(edit -> edit.refuseUnless(row -> room.fits(row, draft::sizeOf)));
+    private CompletableFuture<Optional<List<PageRef>>> compact(Catalog base, Revision revision) {
+        return mayBeCurrent(base).thenCompose(current -> current
+                ? new Compactor(session, base, this::progress, _ -> {}).run(revision.changed(), revision.version())
+                : completedFuture(Optional.empty()));
     }
 
-    private CompletableFuture<CatalogHead> write(
-            Catalog base, Revision revision, CompletableFuture<Boolean> slotsReady) {
-        return new Commit(session, this::progress)
-                .write(base, readAt, revision, slotsReady)
-                .thenCompose(landed -> {
-                    if (!revision.folded().isEmpty()) {
+    /** Completes with the head, if it landed. */
+    private CompletableFuture<Optional<CatalogHead>> write(Catalog base, Revision revision, List<PageRef> pages) {
+        CatalogHead head = revision.head(pages);
+        return mayBeCurrent(base)
+                .thenCompose(current -> current ? Commit.write(session, base.tag(), head) : completedFuture(false))
+                .thenApply(landed -> {
+                    if (landed && !pages.equals(base.head().pages())) {
                         var _ = sweeper.sweepSoon();
                     }
-                    return landed ? completedFuture(revision.head()) : lost(base);
+                    if (landed && inStream && !head.unpaged().isEmpty() && revision.isDueForCompaction(pages)) {
+                        background.begin(head);
+                    }
+                    return Optional.of(head).filter(_ -> landed);
                 });
+    }
+
+    private CompletableFuture<Boolean> mayBeCurrent(Catalog base) {
+        return context.elapsed(readAt, SLOW)
+                ? session.catalogs().head().thenApply(now -> now.tag().equals(base.tag()))
+                : completedFuture(true);
     }
 
     private CompletableFuture<Boolean> openSlots(CatalogDraft draft) {

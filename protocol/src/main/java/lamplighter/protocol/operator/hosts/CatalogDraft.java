@@ -1,5 +1,13 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.catalog.SlotCounts;
+
+import lamplighter.protocol.state.catalog.ChangedRows;
+
+import lamplighter.protocol.state.catalog.Range;
+
+import java.util.BitSet;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -33,30 +41,38 @@ import org.jspecify.annotations.Nullable;
  * since what was not loaded is not absent. {@link Grants} and {@link AppSteps} have the rules for changing it.
  */
 final class CatalogDraft {
-    private final Catalog catalog;
+    private static final int MOST_REMEMBERED = 1024;
+
+private final Catalog catalog;
+private final boolean hasAllNames;
     private final long version;
     private final StoreTime now;
     private final Dealer dealer;
 
-    /** By name. */
-    private final Map<String, List<Row>> changed = new LinkedHashMap<>();
+    private final ChangedRows changed = new ChangedRows();
+    private final SlotCounts.Tally counts;
 
-    private final List<Row> created = new ArrayList<>();
-    private final Map<String, Integer> hostsCreated = new HashMap<>();
-    private final Set<String> toRaise = new LinkedHashSet<>();
+    /** An edit asks about the same few names again and again. */
+    private final Map<String, List<Row>> remembered = new HashMap<>();
+
+    /** Of the changed names, by number: the hostnames that have a row for an app of another name. */
+    private final BitSet aliases = new BitSet();
+
+    private final BitSet toRaise = new BitSet();
 
     private int slotLimit;
-    private long apps;
-    private long hostnames;
+    private boolean splitting;
+private long apps;
+    
     private long mark;
 
-    /** The edit must run again, on a draft that has these pages too. */
+    /** The edit must run again, on a draft that has these ranges too. */
     static final class Unloaded extends RuntimeException {
-        final int[] pages;
+        final transient List<Range> ranges;
 
-        Unloaded(int[] pages) {
+Unloaded(List<Range> ranges) {
             super(null, null, false, false);
-            this.pages = pages;
+            this.ranges = ranges;
         }
     }
 
@@ -68,8 +84,10 @@ final class CatalogDraft {
         CatalogHead head = catalog.head();
         version = head.version() + 1;
         slotLimit = head.slotLimit();
-        apps = head.apps();
-        hostnames = head.hostnames();
+        splitting = head.splitting();
+apps = head.apps();
+        counts = new SlotCounts.Tally(head.counts());
+hasAllNames = catalog.has(Range.NAMES);
         mark = head.mark();
     }
 
@@ -79,15 +97,16 @@ final class CatalogDraft {
     }
 
     /** Asks for many pages at once, where meeting each in turn would repeat the edit for each. */
-    void need(IntStream pages) {
-        int[] lacking = pages.filter(page -> !catalog.has(page)).distinct().toArray();
-        if (lacking.length > 0) {
-            throw new Unloaded(lacking);
+    void need(Stream<String> names) {
+        if (!hasAllNames) {
+            need(Range.ofNames(names));
         }
     }
 
-    void need(Stream<String> names) {
-        need(names.mapToInt(PageRef::ofName));
+    void need(List<Range> ranges) {
+        if (!ranges.stream().allMatch(catalog::has)) {
+            throw new Unloaded(ranges);
+        }
     }
 
     /** The catalog without the changes of this batch, which may never be committed. */
@@ -105,16 +124,23 @@ final class CatalogDraft {
     }
 
     List<Row> storedRows(String name) {
-        int page = PageRef.ofName(name);
-        if (!catalog.has(page)) {
-            throw new Unloaded(new int[] {page});
+        List<Row> rows = remembered.get(name);
+        if (rows == null) {
+            if (!hasAllNames) {
+                need(List.of(Range.ofName(name)));
+            }
+            if (remembered.size() == MOST_REMEMBERED) {
+                remembered.clear();
+            }
+            rows = catalog.named(name);
+            remembered.put(name, rows);
         }
-        return catalog.named(name);
+        return rows;
     }
 
     /** Of the hostname and of the app of this name, with those that are gone. */
     List<Row> rows(String name) {
-        return Catalog.overlay(storedRows(name), changed.getOrDefault(name, List.of()));
+        return Catalog.overlay(storedRows(name), changed.named(name));
     }
 
     @Nullable
@@ -144,7 +170,7 @@ final class CatalogDraft {
     List<HostRow> hostsOf(String app) {
         need(Stream.of(app));
         var hosts = new TreeSet<HostRow>(Row.BY_KEY);
-        changed().forEach(row -> {
+        Stream.concat(Stream.of(app), namesIn(aliases)).flatMap(name -> changed.named(name).stream()).forEach(row -> {
             if (row instanceof HostRow host && host.app().equals(app)) {
                 hosts.add(host);
             }
@@ -155,24 +181,12 @@ final class CatalogDraft {
         return List.copyOf(hosts);
     }
 
-    /** About how many hostnames the app has. Ask only once the edits have run. */
-    int sizeOf(String app) {
-        if (hostsCreated.isEmpty()) {
-            HostRow.among(created).forEach(host -> hostsCreated.merge(host.app(), 1, Integer::sum));
-        }
-        return catalog.hostsOf(app).size() + hostsCreated.getOrDefault(app, 0);
-    }
-
     void put(Row row) {
-        Row before = null;
-        for (Row other : rows(row.name())) {
-            before = Row.BY_KEY.compare(row, other) == 0 ? other : before;
+        counts.replace(row.sameKeyAmong(rows(row.name())), row);
+        changed.put(row);
+        if (row instanceof HostRow host && !host.app().equals(host.name())) {
+            aliases.set(changed.numberOf(host.name()));
         }
-        hostnames += grants(row) - grants(before);
-        if (!row.isGone() && (before == null || before.isGone())) {
-            created.add(row);
-        }
-        changed.merge(row.name(), List.of(row), Catalog::overlay);
     }
 
     /** The app is born in a slot that has its constraint. */
@@ -196,31 +210,31 @@ final class CatalogDraft {
 
     /** Before the draft is committed, {@link Raises} puts the app's generation above the mark. */
     void raise(String app) {
-        toRaise.add(app);
+        toRaise.set(changed.numberOf(app));
     }
 
-    Set<String> toRaise() {
-        return toRaise;
-    }
+    /** By their numbers among the {@link #changed} names. */
+IntStream toRaise() { return toRaise.stream(); }
 
     void setSlotLimit(int limit) {
         slotLimit = limit;
     }
 
-    /** The rows so far whose keys the catalog lacked, as they were first written. */
-    List<Row> created() {
-        return created;
-    }
+    void setSplitting(boolean isSplitting) { splitting = isSplitting; }
 
-    List<Row> changed() {
-        return changed.values().stream().flatMap(List::stream).toList();
+ChangedRows changed() {
+        return changed;
     }
 
     Revision.Totals totals() {
-        return new Revision.Totals(slotLimit, apps, hostnames, mark);
+        return new Revision.Totals(slotLimit, splitting, apps, mark);
     }
 
-    private static int grants(@Nullable Row row) {
-        return row instanceof HostRow host && host.isGranted() ? 1 : 0;
+    Revision revision(String write) {
+        return new Revision(catalog.head(), changed, totals(), counts.counts(), write, now);
+    }
+
+    private Stream<String> namesIn(BitSet numbers) {
+        return numbers.stream().mapToObj(changed.names()::get);
     }
 }

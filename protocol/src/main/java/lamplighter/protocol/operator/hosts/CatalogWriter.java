@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.catalog.CatalogReader;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,28 +34,28 @@ final class CatalogWriter {
     private final boolean rehearses;
     private final PageSweeper sweeper;
 
-    private Session session;
+    private final BackgroundCompaction background;
+private Session session;
     private Raises raises;
     private List<Edit<?>> waiting = new ArrayList<>();
     private boolean committing;
-    private @Nullable CatalogHead last;
+    
     private LocalTick lastAt = LocalTick.LONG_AGO;
 
-    CatalogWriter(Context context) {
-        this(context, false);
+    CatalogWriter(Context context, CatalogReader.Known pages) { this(context, pages, false);
     }
 
-    private CatalogWriter(Context context, boolean rehearses) {
+    private CatalogWriter(Context context, CatalogReader.Known pages, boolean rehearses) {
         this.rehearses = rehearses;
         outer = context;
         sweeper = new PageSweeper(context);
-        session = new Session(context);
+        background = new BackgroundCompaction(context, pages);
+session = new Session(context, background.known());
         raises = new Raises(session);
     }
 
     /** A writer that runs and checks its edits as any other does, and then writes nothing. */
-    static CatalogWriter rehearsing(Context context) {
-        return new CatalogWriter(context, true);
+    CatalogWriter rehearsing() { return new CatalogWriter(outer, background.known(), true);
     }
 
     /**
@@ -63,13 +65,7 @@ final class CatalogWriter {
      * @param change may run several times; to refuse, it throws an {@link OperatorException} before changing anything
      */
     <T> CompletableFuture<T> edit(Stream<String> names, Progress progress, Function<CatalogDraft, T> change) {
-        return submit(new Edit<>(names, progress, change, false));
-    }
-
-    /** The same for an edit that makes the catalog larger, and is refused if its pages have no room. */
-    <T> CompletableFuture<T> add(Stream<String> names, Progress progress, Function<CatalogDraft, T> change) {
-        return submit(new Edit<>(names, progress, change, true));
-    }
+        return submit(new Edit<>(names, progress, change)); }
 
     /** For an edit: the roster that was read beside its draft. */
     Roster roster() {
@@ -99,24 +95,23 @@ final class CatalogWriter {
         List<Edit<?>> edits = waiting;
         waiting = new ArrayList<>();
         if (session.isOver()) {
-            session = new Session(outer);
+            session = new Session(outer, background.known());
             raises = new Raises(session);
-            last = null;
+            
         }
         Session current = session;
         if (!rehearses) {
             var _ = current.headCopy().read();
         }
-        var batch = new Batch(current, raises, sweeper, edits, rehearses);
-        var committed = current.run(_ -> batch.commit(outer.elapsed(lastAt, STREAM_GAP) ? null : last));
+        var batch = new Batch(current, raises, sweeper, background, edits, rehearses);
+        var committed = current.run(_ -> batch.commit(!outer.elapsed(lastAt, STREAM_GAP)));
         // Even if nothing changed: the edit may repeat one that was interrupted between the head and its copy.
         var _ = committed
                 .thenCompose(head -> rehearses
                         ? Futures.done()
                         : current.run(_ -> current.headCopy().save(head)))
                 .whenComplete((_, failure) -> edits.forEach(edit -> edit.finish(failure)));
-        var _ = committed.whenComplete((head, _) -> {
-            last = head;
+        var _ = committed.whenComplete((_, _) -> {
             lastAt = outer.now();
             committing = false;
             commitWaiting();

@@ -20,52 +20,17 @@ import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.catalog.Revision;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one revision of the catalog: its pages first, and then the head that makes them count. */
-public final class Commit {
-    /** A commit that took longer looks at the head again, since a write that loses to many leaves its outcome unknown. */
-    private static final Duration SLOW = Duration.ofMillis(500);
+/** Writes one version of the head. */
+final class Commit {
+private Commit() {}
 
-    private final Session session;
-    private final Progress progress;
-
-    public Commit(Session session, Progress progress) {
-        this.session = session;
-        this.progress = progress;
-    }
-
-    /**
-     * Whether the revision landed. See {@link #writeHead}.
-     *
-     * @param readAt when the read of the base began
-     * @param slotsReady the head waits for this too, and the pages do not. False calls the commit off.
-     */
-    public CompletableFuture<Boolean> write(
-            Catalog base, LocalTick readAt, Revision revision, CompletableFuture<Boolean> slotsReady) {
-        return session.catalogs()
-                .pages(base, revision.folded().stream().mapToInt(PageRef::number), null)
-                .thenCompose(loaded -> loaded.tag().equals(base.tag())
-                        ? writePages(loaded, revision).thenApply(_ -> true)
-                        : completedFuture(false))
-                .thenCombine(slotsReady, (current, ready) -> current && ready)
-                .thenCompose(current -> current && session.context().elapsed(readAt, SLOW)
-                        ? session.catalogs().head().thenApply(now -> now.tag().equals(base.tag()))
-                        : completedFuture(current))
-                .thenCompose(current -> current ? writeHead(base.tag(), revision.head()) : completedFuture(false));
-    }
-
-    public CompletableFuture<Void> writePages(Catalog base, Revision revision) {
-        return session.eachPage(
-                revision.folded(),
-                "Writing the catalog",
-                progress,
-                page -> Futures.write(session.context(), new Write(page.key(), null, revision.body(page, base))));
-    }
-
-    /** Fails if nobody can tell any more whether it landed: to go on as if it had not would do the change twice. */
-    public CompletableFuture<Boolean> writeHead(@Nullable ETag replaces, CatalogHead head) {
+/** Whether it landed. Fails if nobody can tell any more whether it landed: to go on as if it had not would do the change twice. */
+    static CompletableFuture<Boolean> write(Session session, @Nullable ETag replaces, CatalogHead head) {
         return Futures.write(session.context(), new Write(CatalogHead.KEY, replaces, Json.encode(head)))
                 .thenApply(outcome -> switch (outcome) {
-                    case ConditionalWrite.Landed _ -> true;
+                    case ConditionalWrite.Landed landed -> {
+session.catalogs().wrote(head, landed.tag());
+yield true; }
                     case ConditionalWrite.Lost lost -> landedEarlier(head, lost);
                 });
     }

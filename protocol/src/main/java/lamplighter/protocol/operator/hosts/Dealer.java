@@ -35,13 +35,7 @@ import lamplighter.protocol.state.roster.SlotClass;
  * it moved.
  */
 final class Dealer {
-    /** A class grows once this many of its slots, drawn at random, are all full. */
-    private static final int SAMPLED = 64;
-
-    private static final int READ_AHEAD = 8;
-
-    /** How many of the catalog's pages are read in search of deserted slots. */
-    private static final int SEARCHED = 32;
+    
 
     /** An empty slot that got its class this recently is most likely waiting for its app. */
     private static final Duration SPOKEN_FOR = Duration.ofSeconds(10);
@@ -59,19 +53,20 @@ final class Dealer {
     /** How many apps this draft has found room for, by slot. */
     private final Map<Integer, Integer> dealt = new HashMap<>();
 
-    private final Map<Integer, Long> stored = new HashMap<>();
+    
     private final Map<SlotClass, List<Integer>> byClass = new HashMap<>();
     private final Map<SlotClass, Deque<Integer>> candidates = new HashMap<>();
     private final NavigableMap<Integer, Integer> heirs = new TreeMap<>();
-    private int slots;
+    private final long hostnames;
+private int slots;
 
     /** @param recent the roster's last changes */
     Dealer(CatalogDraft draft, Roster roster, List<RosterHead.Step> recent) {
         this.draft = draft;
         this.roster = roster;
         this.recent = recent;
-        slots = roster.slots();
-    }
+        hostnames = draft.stored().head().hostnames();
+slots = roster.slots(); }
 
     SlotClass classOf(int slot) {
         return given.getOrDefault(slot, roster.classOf(slot));
@@ -109,22 +104,13 @@ final class Dealer {
         return slot;
     }
 
-    /** With those that are on their way there, as far as the catalog's log shows them. */
+    /** With those that are on their way there. */
     long appsIn(int slot) {
-        if (slot < roster.slots() && !stored.containsKey(slot)) {
-            draft.need(IntStream.of(PageRef.ofSlot(slot)));
-            Stream<Row> arriving = draft.stored().head().log().stream()
-                    .filter(row -> row instanceof AppRow app
-                            && app.status() == AppRow.Status.MOVING
-                            && app.slot() != slot
-                            && app.slots().anyMatch(other -> other == slot));
-            stored.put(
-                    slot,
-                    Stream.concat(draft.stored().rowsOfSlots(Set.of(slot)).stream(), arriving)
-                            .filter(AppRow.class::isInstance)
-                            .count());
-        }
-        return stored.getOrDefault(slot, 0L) + dealt.getOrDefault(slot, 0);
+        return (long) draft.stored().head().counts().appsIn(slot) + dealt.getOrDefault(slot, 0);
+    }
+
+    Set<Integer> dealtSlots() {
+        return dealt.keySet();
     }
 
     void give(int slot, SlotClass next) {
@@ -167,12 +153,9 @@ final class Dealer {
             Collections.shuffle(own, new Random(draft.version()));
             return new ArrayDeque<>(own);
         });
-        for (int full = 0; full < SAMPLED && !untried.isEmpty(); full++) {
+        while (!untried.isEmpty()) {
             int slot = untried.getFirst();
-            if (slot < roster.slots() && !draft.stored().has(PageRef.ofSlot(slot))) {
-                // Each read repeats the draft, so they grow quickly.
-                load(untried.stream().limit(READ_AHEAD * (stored.size() + 1L)).toList());
-            }
+            
             if (classOf(slot).equals(wanted) && appsIn(slot) < fullAt()) {
                 return slot;
             }
@@ -186,16 +169,15 @@ final class Dealer {
     /** As many apps as a plain slot has, about. Twice that for each further limit's worth of slots, which bounds their number. */
     private long fullAt() {
         int limit = draft.totals().slotLimit();
-        return Math.max(2, draft.totals().hostnames() / limit) << Math.clamp(slots / limit - 1, 0, 20);
+        return Math.max(2, hostnames / limit) << Math.clamp(slots / limit - 1, 0, 20);
     }
 
     private int emptyOne(SlotClass wanted) {
-        List<Integer> own = searched(slotsOf(wanted).stream()
+        return slotsOf(wanted).stream()
                 .filter(slot -> wanted.apart()
                         || slot >= draft.totals().slotLimit()
                         || !roster.classes().isPlain(slot))
-                .toList());
-        return own.stream()
+                
                 .filter(slot -> appsIn(slot) == 0)
                 .findFirst()
                 .orElseGet(() -> grow(wanted, 1).getFirst());
@@ -219,13 +201,13 @@ final class Dealer {
     boolean hasRoomApart() {
         List<Integer> apart = classed().filter(slot -> classOf(slot).apart()).toList();
         return apart.size() < Math.max(MOST_APART, draft.totals().slotLimit() / 4)
-                || searched(apart).stream().anyMatch(slot -> appsIn(slot) == 0 && !isSpokenFor(slot));
+                || apart.stream().anyMatch(slot -> appsIn(slot) == 0 && !isSpokenFor(slot));
     }
 
     /** Empty slots that are set apart, and those of a class that shows no app at all: a growing one keeps its spare slots. */
     private Stream<Integer> deserted() {
         var seen = new LinkedHashMap<SlotClass, List<Integer>>();
-        searched(classed().toList())
+        classed()
                 .forEach(slot -> seen.computeIfAbsent(classOf(slot), _ -> new ArrayList<>())
                         .add(slot));
         return seen.entrySet().stream()
@@ -242,23 +224,6 @@ final class Dealer {
                         .flatMap(step ->
                                 Stream.ofNullable(step.change().classes()).flatMap(List::stream))
                         .anyMatch(group -> group.slots().contains(slot));
-    }
-
-    /** Those that lie in a few pages, which are others for each version of the catalog. */
-    private List<Integer> searched(List<Integer> among) {
-        var pages =
-                new ArrayList<>(among.stream().map(PageRef::ofSlot).distinct().toList());
-        Collections.rotate(pages, (int) (draft.version() * SEARCHED % Math.max(1, pages.size())));
-        Set<Integer> chosen = Set.copyOf(pages.subList(0, Math.min(SEARCHED, pages.size())));
-        List<Integer> found = among.stream()
-                .filter(slot -> chosen.contains(PageRef.ofSlot(slot)))
-                .toList();
-        load(found);
-        return found;
-    }
-
-    private void load(List<Integer> some) {
-        draft.need(some.stream().filter(slot -> slot < roster.slots()).mapToInt(PageRef::ofSlot));
     }
 
     private Stream<Integer> classed() {

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.catalog.CatalogReader;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -36,12 +38,11 @@ public final class HostChanges {
     public record Added(int added, int moved, int unchanged) {}
 
     public HostChanges(Context context) {
-        this(context, new Orders(context));
+        this(context, new Orders(context), CatalogReader.Known.NONE);
     }
 
-    public HostChanges(Context context, Orders orders) {
-        this(context, new CatalogWriter(context), orders, () -> true);
-    }
+    /** @param pages such as those of an edge's follower */
+public HostChanges(Context context, Orders orders, CatalogReader.Known pages) { this(context, new CatalogWriter(context, pages), orders, () -> true); }
 
     private HostChanges(Context context, CatalogWriter writer, Orders orders, BooleanSupplier awaited) {
         this.context = context;
@@ -68,14 +69,14 @@ public final class HostChanges {
      * app that it has.
      */
     public CompletableFuture<Added> add(List<Assignment> assignments, Permits permits, Progress progress) {
-        return add(new Addition(context, assignments, permits, new FirstRead(awaited)), progress);
+        return add(new Addition(context, assignments, permits, new FirstRead(awaited), progress), progress);
     }
 
     /** What {@link #add} would do, with no write. */
     public CompletableFuture<Added> preview(List<Assignment> assignments, Permits permits) {
-        CatalogWriter rehearsal = CatalogWriter.rehearsing(context);
-        var addition = new Addition(context, assignments, permits, new FirstRead(awaited));
-        return rehearsal.add(
+        CatalogWriter rehearsal = writer.rehearsing();
+        var addition = new Addition(context, assignments, permits, new FirstRead(awaited), Progress.NONE);
+        return rehearsal.edit(
                 addition.names(),
                 Progress.NONE,
                 draft -> addition.decide(draft, rehearsal.roster()).result());
@@ -187,7 +188,23 @@ public final class HostChanges {
                 .thenCompose(new Settlement(writer, orders, Progress.NONE)::finish);
     }
 
-    /** Lets new apps spread over more slots. Existing apps stay where they are. */
+    /** Completes with how many apps it moved, or with nothing if it is no longer wanted. */
+    public CompletableFuture<Optional<Integer>> transfer(Transfer transfer) {
+        return writer.edit(Stream.empty(), Progress.NONE, transfer::begin)
+                .thenCompose(work -> work.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : finish(work.get(), Progress.NONE).thenApply(_ -> Optional.of(work.get().apps().size())));
+    }
+
+    /** The apps are spread over that many slots. */
+    public CompletableFuture<?> endSplit(int limit) {
+        return writer.edit(Stream.empty(), Progress.NONE, draft -> {
+            draft.setSplitting(draft.totals().splitting() && draft.totals().slotLimit() != limit);
+            return true;
+        });
+    }
+
+    /** New apps spread over the new slots at once, and edges move the others. */
     public CompletableFuture<Integer> raiseSlotLimit(int limit) {
         return writer.edit(Stream.empty(), Progress.NONE, draft -> {
             if (limit < draft.totals().slotLimit()) {
@@ -197,6 +214,7 @@ public final class HostChanges {
                                 .formatted(draft.totals().slotLimit()));
             }
             draft.setSlotLimit(limit);
+draft.setSplitting(true);
             return limit;
         });
     }
@@ -225,7 +243,7 @@ public final class HostChanges {
     }
 
     private CompletableFuture<Added> add(Addition addition, Progress progress) {
-        return writer.add(addition.names(), progress, draft -> addition.decide(draft, writer.roster()))
+        return writer.edit(addition.names(), progress, draft -> addition.decide(draft, writer.roster()))
                 .thenCompose(decision -> decision.isMade()
                         ? finish(decision.work(), progress).thenApply(_ -> decision.result())
                         : new Settlement(writer, orders, progress)

@@ -1,5 +1,13 @@
 package lamplighter.protocol.operator.hosts;
 
+import java.util.Optional;
+
+import lamplighter.protocol.state.catalog.PageRef;
+
+import lamplighter.protocol.state.catalog.ChangedRows;
+
+import lamplighter.protocol.state.catalog.SlotCounts;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -36,25 +44,15 @@ public final class NewCatalog {
             StoreTime now,
             Progress progress) {
         Context context = session.context();
-        var empty = new CatalogHead(
-                version - 1,
-                List.of(context.uniqueId()),
-                version,
-                totals.slotLimit(),
-                0,
-                0,
-                0,
-                List.of(),
-                version - 1,
-                List.of(),
-                0,
-                new TreeMap<>());
-        var revision = new Revision(empty, rows, totals, context.uniqueId(), false, now);
-        var commit = new Commit(session, progress);
-        return commit.writePages(new Catalog(empty, new ETag(""), Map.of()), revision)
-                .thenCompose(_ -> commit.writeHead(replaces, revision.head()))
-                .thenCompose(landed -> landed
-                        ? session.headCopy().save(revision.head()).thenApply(_ -> true)
-                        : completedFuture(false));
+        var empty = CatalogHead.empty(version - 1, version, totals.slotLimit(), CatalogHead.USUAL_PAGE_SIZE, context.uniqueId());
+        var counts = new SlotCounts.Tally(SlotCounts.NONE);
+        rows.forEach(row -> counts.replace(null, row));
+        var revision = new Revision(empty, ChangedRows.of(rows), totals, counts.counts(), context.uniqueId(), now);
+        CompletableFuture<Optional<List<PageRef>>> pages = revision.isDueForCompaction(List.of())
+                ? new Compactor(session, new Catalog(empty, new ETag(""), List.of()), progress, _ -> {}).run(revision.changed(), version)
+                : completedFuture(Optional.of(List.of()));
+        return pages.thenApply(written -> revision.head(written.orElseThrow()))
+                .thenCompose(head -> Commit.write(session, replaces, head)
+                        .thenCompose(landed -> landed ? session.headCopy().save(head).thenApply(_ -> true) : completedFuture(false)));
     }
 }

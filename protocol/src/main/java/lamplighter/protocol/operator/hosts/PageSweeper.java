@@ -1,5 +1,11 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.kernel.bucket.ListResult;
+
+import java.util.stream.Collectors;
+
+import java.util.Set;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +21,8 @@ import lamplighter.protocol.state.catalog.PageRef;
 /**
  * Deletes the pages that were replaced, or that a lost or interrupted commit left behind.
  *
- * <p>A page can enter the catalog only with the version in its key. So one that a head of that version or later does
- * not name will never be named again. A sweep that fails leaves its work to the next.
+ * <p>A page can enter the catalog only as one of its newest. So one that is older than the newest, and is not
+ * named, will never be named again. A sweep that fails leaves its work to the next.
  */
 public final class PageSweeper {
     private static final Duration GAP = Duration.ofSeconds(10);
@@ -48,12 +54,13 @@ public final class PageSweeper {
                 .head()
                 .thenCompose(catalog -> listed.thenCompose(listing -> {
                     CatalogHead head = catalog.head();
-                    List<PageRef> unused = listing.entries().stream()
-                            .flatMap(entry -> PageRef.ofKey(entry.key()).stream())
-                            .filter(page -> page.version() <= head.version() && !page.equals(head.page(page.number())))
-                            .toList();
-                    return Fanout.each(
-                            unused, CatalogReader.PAGES_AT_ONCE, page -> Futures.delete(session.context(), page.key()));
+                    Set<String> named = head.pages().stream().map(PageRef::key).collect(Collectors.toSet());
+            long newest = CatalogHead.versionOf(head.pages());
+            List<String> unused = listing.entries().stream()
+                    .map(ListResult.Entry::key)
+                    .filter(key -> !named.contains(key) && PageRef.versionOf(key).filter(version -> version < Math.max(newest, head.recovered())).isPresent())
+                    .toList();
+            return Fanout.each(unused, CatalogReader.PAGES_AT_ONCE, key -> Futures.delete(session.context(), key));
                 }));
     }
 }

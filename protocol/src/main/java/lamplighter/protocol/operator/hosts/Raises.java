@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.hosts;
 
+import java.util.Objects;
+
+import com.google.common.primitives.ImmutableIntArray;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,26 +57,26 @@ final class Raises {
             readUnderRecovery = recovered;
         }
         int open = session.rosters().roster().slots();
-        draft.created().stream()
-                .mapToInt(Row::slot)
+        draft.dealer().dealtSlots().stream()
                 .filter(slot -> slot >= open)
                 .forEach(slot -> readings.put(slot, Reading.LEAST));
         if (draft.totals().mark() == 0) {
             return Futures.done();
         }
-        var bySlot = new TreeMap<Integer, List<AppRow>>();
-        for (String name : draft.toRaise()) {
-            AppRow app = draft.app(name);
+        var bySlot = new TreeMap<Integer, ImmutableIntArray.Builder>();
+        List<String> names = draft.changed().names();
+        for (int number : draft.toRaise().toArray()) {
+            AppRow app = draft.app(names.get(number));
             // One that is moving is raised when it arrives.
             if (app != null && app.status() != AppRow.Status.MOVING && !app.isDeleting()) {
-                bySlot.computeIfAbsent(app.slot(), _ -> new ArrayList<>()).add(app);
+                bySlot.computeIfAbsent(app.slot(), _ -> ImmutableIntArray.builder()).add(number);
             }
         }
         return session.each(
                 bySlot.entrySet(),
                 "Raising generations",
                 progress,
-                slot -> raise(draft, slot.getKey(), slot.getValue()));
+                slot -> raise(draft, slot.getKey(), slot.getValue().build().stream().mapToObj(number -> Objects.requireNonNull(draft.app(names.get(number)))).toList()));
     }
 
     private CompletableFuture<Void> raise(CatalogDraft draft, int slot, List<AppRow> apps) {
@@ -118,7 +122,7 @@ final class Raises {
     }
 
     private static boolean isKnownToEdges(CatalogDraft draft, AppRow app) {
-        AppRow stored = draft.stored().app(app.name());
+        AppRow stored = AppRow.among(draft.storedRows(app.name()));
         return stored != null
                 && stored.id().equals(app.id())
                 && stored.slot() == app.slot()

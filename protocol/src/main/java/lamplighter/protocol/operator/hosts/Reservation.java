@@ -3,27 +3,39 @@ package lamplighter.protocol.operator.hosts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.kernel.time.Spans;
-import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
-import lamplighter.protocol.state.catalog.Revision;
 
-/** Asks other writers of the catalog to hold back, so that a slow commit is not starved by quick ones. Only a hint. */
+/**
+ * Asks other writers of the catalog to hold back, so that a slow commit is not starved by quick ones. Only a hint. It runs out within
+ * seconds unless its holder renews it, which it does in another object, since its commit is conditional on the head.
+ */
 final class Reservation {
-    private static final Duration LONGEST = Duration.ofSeconds(60);
+    private static final String RENEWAL_KEY = "catalog/renewal";
+    private static final Duration BETWEEN_RENEWALS = Duration.ofSeconds(1);
+    private static final Duration SHORTEST = Duration.ofSeconds(3);
     private static final Duration POLL = Duration.ofMillis(200);
+
+    /** A holder renews nothing while it works its rows out. */
+    private static final Duration FOR_EACH_ROW = Duration.ofNanos(3000);
+
+    private record Renewal(String reservation, long count) {}
 
     private final Session session;
     private final Context context;
 
     /** The write that reserved the head for us. */
     private String ours = "";
+
+    private int taken;
 
     Reservation(Session session) {
         this.session = session;
@@ -36,41 +48,70 @@ final class Reservation {
 
     /** Completes with a version that no other writer has reserved. */
     CompletableFuture<Catalog> awaitOthers(Catalog catalog) {
-        return awaitOthers(catalog, context.now());
+        return awaitOthers(catalog, 0, context.now());
     }
 
-    /** The time is generous, and more so after each loss: a reservation ends with its commit, and runs out only if that is late. */
-    CompletableFuture<Void> take(Revision revision, int rows, int losses) {
-        Duration once = Duration.ofMillis(1500 + 20L * revision.folded().size() + rows / 50);
-        return take(Spans.min(once.multipliedBy(1L + losses), LONGEST));
+    /** For longer each time, since the last one ran out. */
+    CompletableFuture<Void> take(long rows) {
+        return take(SHORTEST.plus(FOR_EACH_ROW.multipliedBy(rows)).multipliedBy(++taken));
     }
 
     /** For a commit that turns out to have nothing to write. Or each such writer of a crowd would stall the rest in turn. */
     CompletableFuture<?> giveBack(Catalog catalog) {
         return isOurs(catalog.head())
-                ? new Commit(session, Progress.NONE)
-                        .writeHead(catalog.tag(), catalog.head().reserving(0, context.uniqueId()))
+                ? Commit.write(session, catalog.tag(), catalog.head().reserving(0, context.uniqueId()))
                 : Futures.done();
     }
 
-    private CompletableFuture<Void> take(Duration time) {
-        ours = context.uniqueId();
-        return session.catalogs()
-                .head()
-                .thenCompose(this::awaitOthers)
-                .thenCompose(catalog -> new Commit(session, Progress.NONE)
-                        .writeHead(catalog.tag(), catalog.head().reserving(time.toMillis(), ours)))
-                .thenCompose(landed -> landed ? Futures.done() : take(time));
+    void stopRenewing() {
+        ours = "";
     }
 
-    /** One that outlives its time was left by a writer that died. */
-    private CompletableFuture<Catalog> awaitOthers(Catalog catalog, LocalTick seen) {
+    private CompletableFuture<Void> take(Duration time) {
+        String write = context.uniqueId();
+return session.catalogs()
+                .head()
+                .thenCompose(this::awaitOthers)
+                .thenCompose(catalog -> Commit.write(session, catalog.tag(), catalog.head().reserving(time.toMillis(), write)))
+                .thenCompose(landed -> {
+                    if (landed) {
+                        ours = write;
+renewLater(new Renewal(write, 1));
+                    }
+                    return landed ? Futures.done() : take(time);
+                });
+    }
+
+    private void renewLater(Renewal next) {
+        context.after(BETWEEN_RENEWALS, () -> {
+            if (next.reservation().equals(ours)) {
+                var _ = Futures.amend(context, RENEWAL_KEY, found -> Optional.of(new Write(RENEWAL_KEY, found == null ? null : found.tag(), Json.encode(next))))
+                        .thenRun(() -> renewLater(new Renewal(next.reservation(), next.count() + 1)));
+            }
+        });
+    }
+
+    /** @param seen when that version, with that many renewals, was first seen */
+    private CompletableFuture<Catalog> awaitOthers(Catalog catalog, long renewals, LocalTick seen) {
         CatalogHead head = catalog.head();
-        if (isOurs(head) || context.elapsed(seen, Spans.min(Duration.ofMillis(head.reservedMillis()), LONGEST))) {
+        if (isOurs(head) || context.elapsed(seen, Duration.ofMillis(head.reservedMillis()))) {
             return completedFuture(catalog);
         }
-        return Futures.sleep(context, context.jitter(POLL))
-                .thenCompose(_ -> session.catalogs().head())
-                .thenCompose(next -> awaitOthers(next, next.tag().equals(catalog.tag()) ? seen : context.now()));
+        return Futures.sleep(context, context.jitter(POLL)).thenCompose(_ -> {
+            var renewed = context.elapsed(seen, BETWEEN_RENEWALS) ? renewalsOf(head) : completedFuture(renewals);
+            return session.catalogs()
+                    .head()
+                    .thenCompose(next -> next.tag().equals(catalog.tag())
+                            ? renewed.thenCompose(count -> awaitOthers(next, Math.max(count, renewals), count > renewals ? context.now() : seen))
+                            : awaitOthers(next));
+        });
+    }
+
+    private CompletableFuture<Long> renewalsOf(CatalogHead head) {
+        return Futures.object(context, RENEWAL_KEY)
+                .thenApply(found -> found.flatMap(object -> Json.decode(object.body(), Renewal.class))
+                        .filter(renewal -> head.writes().getLast().equals(renewal.reservation()))
+                        .map(Renewal::count)
+                        .orElse(0L));
     }
 }

@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.recovery;
 
+import java.util.function.Predicate;
+
+import java.util.function.Function;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whatever can still be read of one version of the catalog. Every row is in a name page and in a slot page, so one lost page
  * loses nothing. Nor does a lost head, since its spare copy has every change that was confirmed. Pages that the head does not
- * name are never used: they may be out of date, or of a commit that never landed.
+ * name are never used: they may be out of date, or of a commit that never landed. Nor are the leaves of a family
+ * that has lost its buffer.
  */
 final class DamagedCatalog {
     private final Session session;
@@ -61,18 +66,18 @@ final class DamagedCatalog {
         var newest = new TreeMap<Row, Row>(Row.BY_KEY);
         Consumer<Row> keep = row -> newest.merge(row, row, (a, b) -> a.version() >= b.version() ? a : b);
         head.ifPresent(stored -> stored.log().forEach(keep));
-        return session.eachPage(
-                        head.map(CatalogHead::pages).orElse(List.of()),
-                        "Reading the catalog",
-                        progress,
-                        page -> read(page, keep))
+        List<PageRef> pages = head.map(CatalogHead::pages).orElse(List.of());
+        Function<Predicate<PageRef>, CompletableFuture<Void>> readThose = which ->
+                session.eachPage(pages.stream().filter(which).toList(), "Reading the catalog", progress, page -> read(page, keep));
+        return readThose.apply(page -> !page.isLeaf())
+                .thenCompose(_ -> readThose.apply(page -> page.isLeaf() && unreadable.stream().noneMatch(buffer -> buffer.family().equals(page.family()))))
                 .thenRun(() -> newest.values().forEach(into::add));
     }
 
     /** Each family of pages has every row. */
     boolean isWhole() {
         return head.isPresent()
-                && unreadable.stream().map(PageRef::isBySlot).distinct().count() < 2;
+                && unreadable.stream().map(PageRef::family).distinct().count() < 2;
     }
 
     List<String> losses() {

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.recovery;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -86,7 +88,7 @@ public final class LostApps {
         }
         var lost = new TreeSet<AppRow>(Row.BY_KEY);
         return session.catalogs()
-                .read(slots.stream().mapToInt(PageRef::ofSlot))
+                .read(slots.stream().map(Range::ofSlot).toList())
                 .thenCompose(catalog -> Fanout.each(
                         SlotApps.of(catalog, slots::contains),
                         SlotContents.SLOTS_AT_ONCE,
@@ -129,7 +131,7 @@ public final class LostApps {
      * have had a definition, and is given none, does not run until an operator defines it.
      */
     public CompletableFuture<Boolean> give(AppRef ref, SavedState state) {
-        return session.catalog(IntStream.of(PageRef.ofName(ref.name()))).thenCompose(catalog -> {
+        return session.catalog(List.of(Range.ofName(ref.name()))).thenCompose(catalog -> {
             AppRow app = catalog.app(ref.name());
             if (app == null || app.isDeleting() || !app.id().equals(ref.id())) {
                 return completedFuture(false);
@@ -193,7 +195,7 @@ public final class LostApps {
                 .thenCompose(contents -> contents.isWhole()
                         ? Futures.done()
                         : session.catalogs()
-                                .read(IntStream.concat(PageRef.namePages(), IntStream.of(PageRef.ofSlot(slot))))
+                                .read(List.of(Range.NAMES, Range.ofSlot(slot)))
                                 .thenCompose(catalog -> {
                                     boolean isNeeded = Stream.concat(
                                                     catalog.rowsOfSlots(Set.of(slot)).stream(),
@@ -232,7 +234,7 @@ public final class LostApps {
     }
 
     private static CompletableFuture<List<AppRow>> named(Session session, List<String> names) {
-        return session.catalog(names.stream().mapToInt(PageRef::ofName))
+        return session.catalog(Range.ofNames(names.stream()))
                 .thenApply(catalog -> names.stream()
                         .distinct()
                         .map(name -> Optional.ofNullable(catalog.app(name))

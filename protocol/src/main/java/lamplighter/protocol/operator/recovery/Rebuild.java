@@ -166,7 +166,7 @@ public final class Rebuild {
         hostnames = rows.stream().filter(HostRow.class::isInstance).count();
         int limit = withinBudget(slotLimit);
         var totals =
-                new Revision.Totals(limit, Math.max(appsEver, settled.apps().size()), hostnames, 0);
+                new Revision.Totals(limit, Math.max(appsEver, settled.apps().size()));
         return losses.add(
                         limit == slotLimit
                                 ? List.of()

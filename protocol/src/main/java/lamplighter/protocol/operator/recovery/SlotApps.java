@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.recovery;
 
+import java.util.stream.IntStream;
+
+import java.util.Set;
+
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.List;
@@ -14,20 +18,13 @@ import lamplighter.protocol.state.catalog.PageRef;
 public record SlotApps(int slot, List<AppRow> apps) {
     /** For each of those slots that has any. It needs their pages, and parses one at a time. */
     public static Iterable<SlotApps> of(Catalog catalog, IntPredicate slots) {
-        return () -> PageRef.slotPages()
-                .filter(catalog::has)
-                .boxed()
-                .flatMap(page -> catalog
-                        .rowsIn(page)
-                        .filter(row -> row instanceof AppRow app
-                                && !app.isGone()
-                                && !app.isDeleting()
-                                && slots.test(app.slot()))
+        return () -> IntStream.range(0, catalog.head().counts().slots())
+                .filter(slots)
+                .mapToObj(slot -> new SlotApps(slot, catalog.rowsOfSlots(Set.of(slot)).stream()
+                        .filter(row -> row instanceof AppRow app && !app.isDeleting())
                         .map(AppRow.class::cast)
-                        .collect(groupingBy(AppRow::slot, TreeMap::new, Collectors.toList()))
-                        .entrySet()
-                        .stream())
-                .map(slot -> new SlotApps(slot.getKey(), slot.getValue()))
+                        .toList()))
+                .filter(slot -> !slot.apps().isEmpty())
                 .iterator();
     }
 }

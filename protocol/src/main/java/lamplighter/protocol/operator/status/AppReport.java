@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
@@ -141,23 +143,13 @@ public record AppReport(
 
     /** Adds the pages of the apps that these names' rows name. */
     private static CompletableFuture<Catalog> withApps(Session session, Catalog catalog, List<String> names) {
-        int[] pages = Stream.concat(
-                        names.stream(),
-                        names.stream()
-                                .flatMap(name -> catalog.named(name).stream())
-                                .map(row -> row instanceof HostRow host ? host.app() : row.name()))
-                .mapToInt(PageRef::ofName)
-                .toArray();
-        return IntStream.of(pages).allMatch(catalog::has)
-                ? completedFuture(catalog)
-                : session.catalogs()
-                        .pages(catalog, IntStream.of(pages), null)
-                        .thenCompose(more -> withApps(session, more, names));
+        return session.catalogs().following(catalog, read -> Range.ofNames(Stream.concat(
+                names.stream(), names.stream().flatMap(name -> read.named(name).stream()).map(row -> row instanceof HostRow host ? host.app() : row.name()))));
     }
 
     /** A halted fleet is what most needs explaining, so only a roster that cannot be read at all is an error. */
     private static CompletableFuture<Catalog> read(Session session, List<String> names) {
-        var catalog = session.catalogs().read(names.stream().mapToInt(PageRef::ofName));
+        var catalog = session.catalogs().read(Range.ofNames(names.stream()));
         return session.rosterEvenIfHalted().thenCompose(_ -> catalog);
     }
 

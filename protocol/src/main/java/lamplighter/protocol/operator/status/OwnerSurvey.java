@@ -65,6 +65,10 @@ public final class OwnerSurvey {
                 });
     }
 
+    static CompletableFuture<OwnerSurvey> ofEverySlot(Session session, Progress progress) {
+        return begin(session, progress).thenCompose(survey -> survey.resolve(Integer.MAX_VALUE).thenApply(_ -> survey));
+    }
+
     /** The slots that may not be with their heirs, by the roster last read. */
     public static CompletableFuture<List<Integer>> unsettledSlots(Session session) {
         return begin(session, Progress.NONE).thenApply(survey -> survey.doubtful);

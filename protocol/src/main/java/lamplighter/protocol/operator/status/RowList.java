@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record RowList<T extends Row>(List<T> rows, @Nullable String next) {
 
     private static final Comparator<String> CATALOGS_ORDER =
-            Comparator.comparingInt(PageRef::ofName).thenComparing(Comparator.naturalOrder());
+            Comparator.comparingLong(Range::positionOf).thenComparing(Comparator.naturalOrder());
 
     /** @param from null for the first page */
     public static CompletableFuture<RowList<AppRow>> apps(Context context, @Nullable String from, int most) {
@@ -46,7 +48,7 @@ public record RowList<T extends Row>(List<T> rows, @Nullable String next) {
                             context,
                             session -> session.rosterEvenIfHalted()
                                     .thenCompose(
-                                            _ -> collect(session, from == null ? 0 : PageRef.ofName(from), 1, found)))
+                                            _ -> collect(session, from == null ? 0 : Range.positionOf(from), found)))
                     .thenApply(_ -> new RowList<>(
                             found.stream()
                                     .limit(most)
@@ -55,27 +57,20 @@ public record RowList<T extends Row>(List<T> rows, @Nullable String next) {
                             found.size() > most ? found.get(most).name() : null));
         }
 
-        /** In a large catalog one page fills the list, so each round reads only as many as the last has shown a need for. */
-        private CompletableFuture<?> collect(Session session, int first, int count, List<T> found) {
-            int[] pages = PageRef.namePages().skip(first).limit(count).toArray();
-            if (pages.length == 0 || found.size() > most) {
+        private CompletableFuture<?> collect(Session session, long position, List<T> found) {
+            if (!Range.NAMES.contains(position) || found.size() > most) {
                 return completedFuture(null);
             }
-            return session.catalogs().read(IntStream.of(pages)).thenCompose(catalog -> {
-                int before = found.size();
-                IntStream.of(pages).forEach(page -> found.addAll(rowsIn(catalog, page)));
-                long needed = 1 + ((long) most - found.size()) * count / Math.max(1, found.size() - before);
-                return collect(session, first + count, Math.clamp(needed, 1, 4 * count), found);
+            return session.catalogs().read(List.of(new Range(position, position))).thenCompose(catalog -> {
+                Range range = catalog.head().restOfPage(position);
+                catalog.rowsIn(range)
+                        .filter(kind::isInstance)
+                        .map(kind::cast)
+                        .filter(row -> listed.test(row) && (from == null || CATALOGS_ORDER.compare(row.name(), from) >= 0))
+                        .sorted(Comparator.comparing(Row::name, CATALOGS_ORDER))
+                        .forEach(found::add);
+                return collect(session, range.to() + 1, found);
             });
-        }
-
-        private List<T> rowsIn(Catalog catalog, int page) {
-            return catalog.rowsIn(page)
-                    .filter(row -> kind.isInstance(row) && PageRef.ofName(row.name()) == page)
-                    .map(kind::cast)
-                    .filter(row -> listed.test(row) && (from == null || CATALOGS_ORDER.compare(row.name(), from) >= 0))
-                    .sorted(Comparator.comparing(Row::name))
-                    .toList();
         }
     }
 }

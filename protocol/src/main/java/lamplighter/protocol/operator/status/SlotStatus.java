@@ -50,9 +50,9 @@ public record SlotStatus(
     /** A planned move takes about a second. Edges hold its requests for over twice this long. */
     private static final Duration STUCK_AFTER = Duration.ofSeconds(10);
 
-    /** Whether the app is dark only for the moment of a planned move. One with an offset has come from another slot. */
-    boolean isMoving(AppRow app, StoreTime now) {
-        return (gap == Gap.PLANNED_MOVE || (gap == Gap.FIRST_CLAIM && app.offset() > 0))
+    /** Whether an app is dark only for the moment of a planned move. One with an offset has come from another slot. */
+    boolean isMoving(boolean hasOffset, StoreTime now) {
+        return (gap == Gap.PLANNED_MOVE || (gap == Gap.FIRST_CLAIM && hasOffset))
                 && since != null
                 && now.since(since).compareTo(STUCK_AFTER) < 0;
     }

@@ -1,5 +1,17 @@
 package lamplighter.protocol.operator.status;
 
+import java.util.stream.Collectors;
+
+import java.util.Comparator;
+
+import java.util.TreeSet;
+
+import java.util.Set;
+
+import lamplighter.protocol.state.catalog.SlotCounts;
+
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -28,8 +40,8 @@ import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.warden.placement.Headroom;
 
 /**
- * Whether every hostname has exactly one live owner. It reads the catalog as a new edge would, and so meets the same damage. A quiet
- * fleet costs one more read per box, and no binding.
+ * Whether every hostname has exactly one live owner. It goes by the catalog's counts, so it reads only a few pages of
+ * any catalog. A quiet fleet costs one more read per box, and no binding.
  *
  * @param hostnames those that are granted
  * @param darkHostnames a lower bound if some slots are unread
@@ -59,9 +71,12 @@ public record Status(
 
     private static final int EXAMPLES = 5;
 
+/** The hostnames of further dark slots are only counted. */
+private static final int MOST_READ = 20_000;
+
     public static CompletableFuture<Status> read(Context context, Progress progress) {
         return Session.once(context, session -> {
-            var names = session.catalogs().read(PageRef.namePages());
+            var names = PageCheck.run(session).thenCompose(catalog -> session.catalogs().following(catalog, Listing::neededForMoving));
             var lost = LostApps.list(session)
                     .thenApply(apps -> apps.stream().map(AppRow::name).toList());
             // The catalog comes first: its slots were opened before it was written.
@@ -121,7 +136,7 @@ public record Status(
     private static CompletableFuture<Status> round(
             Session session, OwnerSurvey survey, Catalog earlier, Catalog names, List<String> lostApps) {
         return survey.resolve(ROUND).thenCompose(_ -> {
-            var dark = new HashMap<Integer, SlotStatus>();
+            var dark = new TreeMap<Integer, SlotStatus>();
             var refused = new HashMap<Integer, String>();
             for (int slot = 0; slot < survey.roster().slots(); slot++) {
                 SlotStatus slotStatus = survey.slotStatus(slot);
@@ -131,20 +146,27 @@ public record Status(
                     refused.put(slot, slotStatus.refusal());
                 }
             }
-            IntStream pages = Stream.concat(dark.keySet().stream(), refused.keySet().stream())
-                    .mapToInt(PageRef::ofSlot);
-            return session.catalogs().pages(earlier, pages, null).thenCompose(catalog -> {
-                StoreTime now = session.rosters().storeNow();
+            StoreTime now = session.rosters().storeNow();
+            Set<Integer> read = worthReading(dark, earlier.head().counts(), now);
+            List<Range> ranges = Stream.concat(read.stream(), refused.keySet().stream()).map(Range::ofSlot).toList();
+            return session.catalogs().pages(earlier, ranges).thenCompose(catalog -> {
                 var unowned = new LinkedHashMap<Mapping, SlotStatus>();
-                Mapping.among(catalog.rowsOfSlots(dark.keySet())).stream()
+                Mapping.among(catalog.rowsOfSlots(read)).stream()
                         .filter(mapping -> !mapping.isMoving())
                         .forEach(mapping -> unowned.put(
                                 mapping, requireNonNull(dark.get(mapping.host().slot()))));
-                if (darkAmong(unowned, now).isEmpty() && survey.doubtful() > 0) {
+                List<Mapping> moving = Listing.moving(names).toList();
+                Map<Integer, Long> movingBySlot = moving.stream().collect(Collectors.groupingBy(Mapping::slot, Collectors.counting()));
+                Map<Boolean, Long> countedByMoving = dark.entrySet().stream()
+                        .filter(slot -> !read.contains(slot.getKey()))
+                        .collect(Collectors.partitioningBy(
+                                slot -> slot.getValue().isMoving(false, now),
+                                Collectors.summingLong(slot -> Math.max(0, catalog.head().counts().hostnamesIn(slot.getKey()) - movingBySlot.getOrDefault(slot.getKey(), 0L)))));
+                long countedDark = countedByMoving.getOrDefault(false, 0L);
+                if (countedDark == 0 && darkAmong(unowned, now).isEmpty() && survey.doubtful() > 0) {
                     return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, names, lostApps));
                 }
-                Listing.moving(names)
-                        .forEach(mapping -> unowned.put(mapping, SlotStatus.moving(mapping, names.head())));
+                moving.forEach(mapping -> unowned.put(mapping, SlotStatus.moving(mapping, names.head())));
                 List<Listing.Entry> entries = darkAmong(unowned, now);
                 var refusedApps = new TreeMap<String, String>();
                 Mapping.among(catalog.rowsOfSlots(refused.keySet())).stream()
@@ -155,8 +177,7 @@ public record Status(
                         catalog.head(),
                         survey.boxes(),
                         names.head().hostnames(),
-                        entries.size(),
-                        unowned.size() - entries.size(),
+                        entries.size() + countedDark, countedByMoving.getOrDefault(true, 0L) + unowned.size() - entries.size(),
                         survey.moving(),
                         survey.doubtful(),
                         entries.stream().limit(EXAMPLES).toList(),
@@ -168,9 +189,22 @@ public record Status(
         });
     }
 
+    /** Those that are not just moving go first, since they give the examples. */
+    private static Set<Integer> worthReading(SortedMap<Integer, SlotStatus> dark, SlotCounts counts, StoreTime now) {
+        var read = new TreeSet<Integer>();
+        long hostnames = 0;
+        for (var slot : dark.entrySet().stream().sorted(Comparator.comparing(one -> one.getValue().isMoving(false, now))).toList()) {
+            if (hostnames < MOST_READ) {
+                read.add(slot.getKey());
+                hostnames += counts.hostnamesIn(slot.getKey());
+            }
+        }
+        return read;
+    }
+
     private static List<Listing.Entry> darkAmong(Map<Mapping, SlotStatus> unowned, StoreTime now) {
         return unowned.entrySet().stream()
-                .filter(entry -> !entry.getValue().isMoving(entry.getKey().app(), now))
+                .filter(entry -> !entry.getValue().isMoving(entry.getKey().app().offset() > 0, now))
                 .map(entry -> new Listing.Entry(entry.getKey().host(), entry.getValue()))
                 .toList();
     }

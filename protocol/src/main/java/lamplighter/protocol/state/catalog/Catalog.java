@@ -1,39 +1,42 @@
 package lamplighter.protocol.state.catalog;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.state.app.AppRef;
 import org.jspecify.annotations.Nullable;
 
-/** One version of the catalog: its head, and those of its pages that were asked for. Immutable. */
+/**
+ * One version of the catalog: its head, and those of its pages that were asked for. A row in the log hides one of the same key in
+ * the buffer, which hides one in a leaf. Immutable.
+ */
 public final class Catalog {
     private final CatalogHead head;
     private final ETag tag;
-    private final Map<Integer, Page> pages;
-    private final Map<Integer, Set<Row>> logByPage = new HashMap<>();
+    private final Map<PageRef, Page> pages = new HashMap<>();
     private final Map<String, List<Row>> logByName = new HashMap<>();
+    private final Supplier<List<Row>> unsettled = Suppliers.memoize(this::findUnsettled);
 
-    public Catalog(CatalogHead head, ETag tag, Map<Integer, Page> pages) {
+    public Catalog(CatalogHead head, ETag tag, Collection<Page> pages) {
         this.head = head;
         this.tag = tag;
-        this.pages = Map.copyOf(pages);
-        for (Row row : head.log()) {
-            logByName.computeIfAbsent(row.name(), _ -> new ArrayList<>(2)).add(row);
-            for (int number : PageRef.of(row)) {
-                logByPage
-                        .computeIfAbsent(number, _ -> new TreeSet<>(Row.BY_KEY))
-                        .add(row);
-            }
-        }
+        pages.forEach(page -> this.pages.put(page.ref(), page));
+        head.log().forEach(row -> logByName.computeIfAbsent(row.name(), _ -> new ArrayList<>(2)).add(row));
     }
 
     /** The rows of one name, with later ones in place of those of the same key. */
@@ -41,9 +44,16 @@ public final class Catalog {
         if (earlier.isEmpty() || later.isEmpty()) {
             return later.isEmpty() ? earlier : later;
         }
-        var rows = new ArrayList<>(earlier);
-        later.forEach(row -> rows.removeIf(other -> Row.BY_KEY.compare(row, other) == 0));
-        rows.addAll(later);
+        var rows = new ArrayList<Row>(earlier.size() + later.size());
+        for (Row row : earlier) {
+            Row newer = row.sameKeyAmong(later);
+            rows.add(newer == null ? row : newer);
+        }
+        for (Row row : later) {
+            if (row.sameKeyAmong(earlier) == null) {
+                rows.add(row);
+            }
+        }
         return rows;
     }
 
@@ -55,114 +65,140 @@ public final class Catalog {
         return tag;
     }
 
-    /** Whether the page was read, or is empty. */
-    public boolean has(int number) {
-        return pages.containsKey(number) || head.page(number) == null;
+    /** Whether its pages were read. */
+    public boolean has(Range range) {
+        return pages.keySet().containsAll(head.pagesOf(range));
     }
 
-    /** Every row that belongs in the page, whether it is stored there yet or still in the log. Some may be gone. */
-    public Stream<Row> rowsIn(int number) {
-        return rowsIn(number, Page::rows);
+    /** Null if it was not read. */
+    public @Nullable Page loaded(PageRef ref) {
+        return pages.get(ref);
     }
 
-    /** Every row once. Needs all name pages. */
+    /** The rows of the slots, or of the names, whose own positions these are. Some may be gone. */
+    public Stream<Row> rowsIn(Range range) {
+        return Range.SLOTS.contains(range.from())
+                ? rowsIn(range, _ -> true, row -> range.contains(Range.ofSlot(row.slot()).from()))
+                : rowsIn(range, Entry::isOwn, row -> range.contains(Range.positionOf(row.name())));
+    }
+
+    /** Every row once, parsed as they are iterated. Needs all names. */
     public Stream<Row> rows() {
-        return everyRowOnce(Page::rows);
+        return rowsIn(Range.NAMES);
     }
 
-    /** Needs all name pages. */
+    /** The rows of the hostnames that are granted. A million take some tenths of a second. Needs all names. */
+    public Stream<HostRow> hosts() {
+        return rows().filter(row -> row instanceof HostRow host && host.isGranted()).map(HostRow.class::cast);
+    }
+
+    /** Needs the head's {@link CatalogHead#unsettledRanges}. */
     public List<Row> unsettled() {
-        return everyRowOnce(page -> page.containing(RowText.UNSETTLED))
-                .filter(Row::isUnsettled)
-                .toList();
+        return unsettled.get();
     }
 
-    /** The rows of the hostname and of the app of this name. Needs that name's page. */
+    /** The rows of the hostname and of the app of this name. Needs that name. */
     public List<Row> named(String name) {
-        Page page = page(PageRef.ofName(name));
-        return overlay(page == null ? List.of() : page.named(name), logByName.getOrDefault(name, List.of()));
+        return rowsAt(Range.positionOf(name), name);
+    }
+
+    /** See {@link Mapping#resolve}. */
+    public @Nullable Mapping lookup(String normalisedHost) {
+        return Mapping.resolve(normalisedHost, this::named);
     }
 
     public @Nullable AppRow app(String name) {
         return AppRow.among(named(name));
     }
 
-    /** The app, if it is in that slot. Needs that slot's page. */
+    /** The app, if it is in that slot. Needs that slot. */
     public @Nullable AppRow appIn(int slot, AppRef app) {
-        Page page = page(PageRef.ofSlot(slot));
-        return overlay(page == null ? List.of() : page.named(app.name()), logByName.getOrDefault(app.name(), List.of()))
-                .stream()
-                .filter(row -> row instanceof AppRow found
-                        && found.id().equals(app.id())
-                        && found.slot() == slot
-                        && !found.isGone())
-                .map(AppRow.class::cast)
-                .findAny()
-                .orElse(null);
+        AppRow found = AppRow.among(rowsAt(Range.positionOf(Range.groupOf(Range.ofSlot(slot).from()), app.name()), app.name()));
+        return found != null && found.id().equals(app.id()) && found.slot() == slot ? found : null;
     }
 
-    /** The hostnames whose requests must stop reaching that app. Needs its slot's page. */
+    /** The hostnames whose requests must stop reaching that app. Needs its slot. */
     public SortedSet<String> leaving(int slot, String app) {
-        return rowsIn(PageRef.ofSlot(slot), page -> page.containing(RowText.UNSETTLED))
-                .filter(row -> row instanceof HostRow host
-                        && host.isLeaving()
-                        && host.app().equals(app))
+        return rowsIn(Range.ofSlot(slot), entry -> entry.has(Entry.HAS_UNSETTLED), row -> row.slot() == slot)
+                .filter(row -> row instanceof HostRow host && host.isLeaving() && host.app().equals(app))
                 .map(Row::name)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** The hostnames' rows that name this app, but for those that are gone. Needs the page of the app's name. */
+    /** The hostnames' rows that name this app, in order, but for those that are gone. Needs the app's name. */
     public List<HostRow> hostsOf(String app) {
-        var hosts = new TreeSet<HostRow>(Row.BY_KEY);
-        rowsIn(PageRef.ofName(app), page -> Stream.concat(page.named(app).stream(), page.containing(" " + app + " ")))
-                .forEach(row -> {
-                    if (row instanceof HostRow host && host.app().equals(app) && !host.isGone()) {
-                        hosts.add(host);
-                    }
-                });
-        return List.copyOf(hosts);
-    }
-
-    /** The rows of these slots, but for those that are gone. Needs their slot pages. */
-    public List<Row> rowsOfSlots(Set<Integer> slots) {
-        return slots.stream()
-                .map(PageRef::ofSlot)
-                .distinct()
-                .sorted()
-                .flatMap(this::rowsIn)
-                .filter(row -> !row.isGone() && slots.contains(row.slot()))
+        return rowsIn(Range.ofName(app), _ -> true, _ -> true)
+                .filter(row -> row instanceof HostRow host && host.app().equals(app) && !host.isGone())
+                .map(HostRow.class::cast)
+                .sorted(Row.BY_KEY)
                 .toList();
     }
 
-    /** Null if the page is empty. Asking for one that was not read is a bug, not an empty page. */
+    /** Counts only the leaves that lie wholly within it, so it is quick, and short by up to three pages. Needs the range. */
+    public int leastNamesIn(Range range) {
+        List<PageRef> leaves = head.leavesOf(range);
+        return leaves.size() <= 2 ? 0 : leaves.subList(1, leaves.size() - 1).stream().mapToInt(leaf -> page(leaf).size()).sum();
+    }
+
+    /** The rows of these slots, in order, but for those that are gone. Needs those slots. */
+    public List<Row> rowsOfSlots(Set<Integer> slots) {
+        return slots.stream()
+                .sorted()
+                .flatMap(slot -> rowsIn(Range.ofSlot(slot)).filter(row -> !row.isGone()).sorted(Row.BY_KEY))
+                .toList();
+    }
+
+    /** Null if the family has no pages. */
     @Nullable
-    Page page(int number) {
-        Page page = pages.get(number);
-        if (page == null && head.page(number) != null) {
-            throw new IllegalStateException("page " + number + " was not read");
+    Page buffer(Range within) {
+        PageRef ref = head.bufferOf(within);
+        return ref == null ? null : page(ref);
+    }
+
+    /** Asking for a page that was not read is a bug, not an empty page. */
+    private Page page(PageRef ref) {
+        Page page = pages.get(ref);
+        if (page == null) {
+            throw new IllegalStateException(ref.key() + " was not read");
         }
         return page;
     }
 
-    /** The rows of the log that belong in the page. */
-    Set<Row> logged(int number) {
-        return logByPage.getOrDefault(number, Set.of());
+    private List<Row> logged(String name) {
+        return logByName.getOrDefault(name, List.of());
     }
 
-    Map<Integer, Page> pages() {
-        return pages;
+    private List<Row> rowsAt(long position, String name) {
+        List<Row> rows = logged(name);
+        for (PageRef ref : head.pagesOf(new Range(position, position))) {
+            rows = overlay(page(ref).rowsAt(position, name), rows);
+        }
+        return rows;
     }
 
-    private Stream<Row> everyRowOnce(Function<Page, Stream<Row>> pick) {
-        return PageRef.namePages()
-                .boxed()
-                .flatMap(number -> rowsIn(number, pick).filter(row -> PageRef.ofName(row.name()) == number));
+    private Stream<Row> rowsIn(Range range, Predicate<Entry> ofPages, Predicate<Row> ofLog) {
+        Page buffer = buffer(range);
+        Iterator<Entry> stored = Entry.merge(
+                Iterators.concat(Iterators.transform(head.leavesOf(range).iterator(), leaf -> page(leaf).entries(range))),
+                buffer == null ? Collections.emptyIterator() : buffer.entries(range));
+        Iterator<Row> rows = Iterators.concat(Iterators.transform(Iterators.filter(stored, ofPages::test), entry -> entry.rows().iterator()));
+        return Stream.concat(
+                Streams.stream(rows).filter(row -> row.sameKeyAmong(logged(row.name())) == null),
+                head.log().stream().filter(ofLog));
     }
 
-    private Stream<Row> rowsIn(int number, Function<Page, Stream<Row>> pick) {
-        Set<Row> logged = logged(number);
-        Page page = page(number);
-        Stream<Row> stored = page == null ? Stream.empty() : pick.apply(page).filter(row -> !logged.contains(row));
-        return Stream.concat(stored, logged.stream());
+    private List<Row> findUnsettled() {
+        var found = new TreeSet<>(Row.BY_KEY);
+        head.log().stream().filter(Row::isUnsettled).forEach(found::add);
+        for (PageRef ref : head.pagesOf(Range.NAMES)) {
+            if (ref.unsettled()) {
+                page(ref).unsettled().stream()
+                        .filter(Entry::isOwn)
+                        .flatMap(entry -> (ref.isLeaf() ? named(entry.name) : overlay(entry.rows(), logged(entry.name))).stream())
+                        .filter(Row::isUnsettled)
+                        .forEach(found::add);
+            }
+        }
+        return List.copyOf(found);
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the whole catalog in memory for an edge, at the cost of one conditional get per poll.
  *
- * <p>It applies the head's log, and reloads the pages that changed only when it has fallen behind the log. Once loaded,
+ * <p>After a compaction it reads the few pages that are new. Once loaded,
  * a head that went backwards or is gone, or a page that is corrupt or missing, is damage (rule 3). It ends when the
  * object turns out to be intact. But a head that went backwards is damage until {@code recover} has rebuilt the
  * catalog: ordinary writes on top of an old disk must not end it.
@@ -40,7 +40,7 @@ public final class CatalogFollower {
     private final CatalogReader reader;
     private final AtomicBoolean readWanted = new AtomicBoolean();
 
-    private volatile @Nullable CatalogView view;
+    private volatile @Nullable Catalog view;
     private volatile @Nullable String damage;
     private volatile long floorReadUnder;
     private volatile long readsBegun;
@@ -64,7 +64,7 @@ public final class CatalogFollower {
         this.context = context;
         this.rolledBack = rolledBack;
         this.changed = changed;
-        this.reader = new CatalogReader(context);
+        this.reader = new CatalogReader(context, this::page, Page::offHeap);
     }
 
     public void start() {
@@ -148,25 +148,31 @@ public final class CatalogFollower {
     }
 
     /** Null until loaded. */
-    public @Nullable CatalogView view() {
+    public @Nullable Catalog view() {
         return view;
+    }
+
+    /** See {@link CatalogReader.Known}. */
+    public @Nullable Page page(PageRef ref) {
+        Catalog known = view;
+        return known == null ? null : known.loaded(ref);
     }
 
     /** See {@link Mapping#resolve}. */
     public @Nullable Mapping lookup(String normalisedHost) {
-        CatalogView known = view;
+        Catalog known = view;
         return known == null ? null : known.lookup(normalisedHost);
     }
 
     /** -1 until loaded. */
     public long version() {
-        CatalogView known = view;
-        return known == null ? -1 : known.version();
+        Catalog known = view;
+        return known == null ? -1 : known.head().version();
     }
 
     /** None while the catalog is not loaded, or cannot be trusted. */
     public List<Row> unsettled() {
-        CatalogView known = view;
+        Catalog known = view;
         return known == null || damage != null ? List.of() : known.unsettled();
     }
 
@@ -178,26 +184,23 @@ public final class CatalogFollower {
     /** Completes with whether anything changed. */
     private CompletableFuture<Boolean> follow(Catalog newest) {
         CatalogHead head = newest.head();
-        CatalogView known = view;
+        Catalog known = view;
         boolean rebuilt = head.recovered() > (known == null ? 0 : known.head().recovered());
         if (known != null) {
             if (wentBack && !rebuilt) {
                 return completedFuture(false);
-            } else if (head.version() == known.version()) {
-                return completedFuture(damage != null && publish(known));
-            } else if (head.since() <= known.version() && !known.isOvergrown()) {
-                return completedFuture(publish(new CatalogView(known, head)));
-            }
+            } else if (head.version() == known.head().version()) {
+return completedFuture(damage != null && publish(known)); }
         }
-        if (damage != null && !rebuilt && !context.elapsed(loadedAt, RELOAD_GAP)) {
+        boolean hasPages = known != null && known.head().pages().equals(head.pages());
+if (damage != null && !rebuilt && !hasPages && !context.elapsed(loadedAt, RELOAD_GAP)) {
             return completedFuture(false);
         }
         loadedAt = context.now();
-        return reader.pages(newest, PageRef.namePages(), known == null ? null : known.base())
-                .thenApply(catalog -> publish(new CatalogView(catalog)));
+        return reader.pages(newest, List.of(Range.NAMES)).thenApply(this::publish);
     }
 
-    private boolean publish(CatalogView next) {
+    private boolean publish(Catalog next) {
         view = next;
         damage = null;
         wentBack = false;

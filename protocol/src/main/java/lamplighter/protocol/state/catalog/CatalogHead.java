@@ -1,5 +1,7 @@
 package lamplighter.protocol.state.catalog;
 
+import java.util.Objects;
+
 import static java.util.Comparator.comparingInt;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -22,11 +24,12 @@ import org.jspecify.annotations.Nullable;
  *     from another history
  * @param recovered the version at which {@code recover} last rebuilt the catalog, or 0
  * @param slotLimit app number n gets slot n modulo this
+ * @param splitting whether apps are still to be spread over the slots, since the limit was raised
+ * @param pageSize the entries at which a page is full. The bounds of the log follow from it.
  * @param apps how many apps have ever been given a slot
- * @param hostnames how many hostnames are granted
  * @param mark no hostname has left an app, and no app a slot, at a higher generation. It stands for all rows that are gone.
- * @param pages in order of number; an empty page does not exist
- * @param since the pages hold every row up to this version, and the log holds every later one
+ * @param pages in order. They hold every row up to the version of the newest.
+ * @param since the log holds every row after this version, which the pages have reached
  * @param log the newest row of each key that changed after {@code since}, oldest first
  * @param reservedMillis asks other writers to hold back for this long, so that a slow change is not starved by quick
  *     ones; only a hint
@@ -36,9 +39,7 @@ public record CatalogHead(
         long version,
         List<String> writes,
         long recovered,
-        int slotLimit,
-        long apps,
-        long hostnames,
+        int slotLimit, boolean splitting, int pageSize, long apps, SlotCounts counts,
         long mark,
         List<PageRef> pages,
         long since,
@@ -52,20 +53,28 @@ public record CatalogHead(
     public static final int MAX_SLOTS = 1 << 22;
     public static final int DEFAULT_SLOTS = 8192;
 
+    /** About 600 kB. */
+    public static final int USUAL_PAGE_SIZE = 16_384;
+
     private static final int WRITES_KEPT = 32;
     private static final int MOVES_KEPT = 64;
 
     public CatalogHead {
         writes = List.copyOf(writes);
+Objects.requireNonNull(counts);
         pages = List.copyOf(pages);
         log = List.copyOf(log);
-        if (writes.isEmpty() || version < 1 || since > version || slotLimit < 1 || slotLimit > MAX_SLOTS) {
-            throw new IllegalArgumentException("version, since or slot limit is out of range");
+        if (writes.isEmpty() || version < 1 || since > version || slotLimit < 1 || slotLimit > MAX_SLOTS || pageSize < 1) {
+            throw new IllegalArgumentException("version, since, slot limit or page size is out of range");
         }
     }
 
-    public static CatalogHead empty(int slotLimit, String write) {
-        return new CatalogHead(1, List.of(write), 0, slotLimit, 0, 0, 0, List.of(), 1, List.of(), 0, new TreeMap<>());
+    public static CatalogHead empty(int slotLimit, int pageSize, String write) {
+        return empty(1, 0, slotLimit, pageSize, write);
+    }
+
+    public static CatalogHead empty(long version, long recovered, int slotLimit, int pageSize, String write) {
+        return new CatalogHead(version, List.of(write), recovered, slotLimit, false, pageSize, 0, SlotCounts.NONE, 0, List.of(), version, List.of(), 0, new TreeMap<>());
     }
 
     /** The next version, with the same rows. */
@@ -74,10 +83,7 @@ public record CatalogHead(
                 version + 1,
                 writesWith(newWrite),
                 recovered,
-                slotLimit,
-                apps,
-                hostnames,
-                mark,
+                slotLimit, splitting, pageSize, apps, counts, mark,
                 pages,
                 since,
                 log,
@@ -85,10 +91,80 @@ public record CatalogHead(
                 moves);
     }
 
-    /** Null if the page is empty. */
-    public @Nullable PageRef page(int number) {
-        int index = Collections.binarySearch(pages, new PageRef(number, 0, ""), comparingInt(PageRef::number));
-        return index < 0 ? null : pages.get(index);
+    /** How many are granted. */
+    public long hostnames() {
+        return counts.hostnames();
+    }
+
+    /** The version up to which these pages hold every row. */
+    public static long versionOf(List<PageRef> pages) {
+        return pages.isEmpty() ? 0 : pages.getFirst().version(); // Every compaction writes the buffers.
+    }
+
+    /** The rows that only the log has. */
+    public List<Row> unpaged() {
+        return loggedAfter(versionOf(pages));
+    }
+
+    public List<Row> loggedAfter(long paged) {
+        return log.stream().filter(row -> row.version() > paged).toList();
+    }
+
+    /** The family's buffer, and then its leaves that meet the range. */
+    public List<PageRef> pagesOf(Range range) {
+        PageRef buffer = bufferOf(range);
+        if (buffer == null) {
+            return List.of();
+        }
+        var found = new ArrayList<PageRef>(2);
+        found.add(buffer);
+        found.addAll(leavesOf(range));
+        return found;
+    }
+
+    public List<PageRef> leavesOf(Range range) {
+        int first = lastFrom(range.from());
+        return first < 0 || !pages.get(first).isLeaf() ? List.of() : pages.subList(first, lastFrom(range.to()) + 1);
+    }
+
+    /** From that position of a name to the last that lies in the same pages. */
+    public Range restOfPage(long position) {
+        int next = lastFrom(position) + 1;
+        return new Range(position, pages.isEmpty() ? Range.NAMES.to() : pages.get(next).from() - 1);
+    }
+
+    /** Whoever has read these knows every unsettled row. */
+    public List<Range> unsettledRanges() {
+        return pagesOf(Range.NAMES).stream().filter(PageRef::unsettled).map(page -> new Range(page.from(), page.from())).toList();
+    }
+
+    /** The apps that have arrived in their slots by a move, as far as the log reaches. */
+    public List<AppRow> arrived() {
+        return log.stream()
+                .filter(row -> row instanceof AppRow app && app.status() == AppRow.Status.LIVE && app.move() != null)
+                .map(AppRow.class::cast)
+                .toList();
+    }
+
+    /** Null until the first compaction. */
+    @Nullable
+    PageRef bufferOf(Range within) {
+        int first = lastFrom(Range.familyOf(within.from()).from());
+        return first < 0 ? null : pages.get(pages.get(first).isLeaf() ? first - 1 : first);
+    }
+
+    /** The index of the last page that begins at or before the position, or -1. */
+    private int lastFrom(long position) {
+        int last = -1;
+        for (int beyond = pages.size(); beyond - last > 1; ) {
+            int middle = (last + beyond) >>> 1;
+            if (pages.get(middle).from() <= position) {
+                last = middle;
+            } else {
+                beyond = middle;
+            }
+        }
+        return last;
     }
 
     /** False if the bucket has gone back since the earlier head, whether or not it has been written to again. */
@@ -105,9 +181,10 @@ public record CatalogHead(
         var logged = new TreeMap<Row, Row>(Row.BY_KEY);
         log.forEach(row -> logged.put(row, row));
         Set<Row> loggedBefore = Set.copyOf(earlier.log);
-        return earlier.pages.stream().allMatch(page -> page(page.number()) != null)
-                && pages.stream()
-                        .allMatch(page -> page.version() > earlier.version || page.equals(earlier.page(page.number())))
+        Set<PageRef> pagesBefore = Set.copyOf(earlier.pages);
+        long pagedBefore = versionOf(earlier.pages);
+        return versionOf(pages) >= pagedBefore
+                && pages.stream().allMatch(page -> page.version() > pagedBefore || pagesBefore.contains(page))
                 && logged.values().stream()
                         .filter(row -> row.version() > earlier.since && row.version() <= earlier.version)
                         .allMatch(loggedBefore::contains)

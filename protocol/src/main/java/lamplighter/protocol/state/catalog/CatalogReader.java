@@ -1,5 +1,13 @@
 package lamplighter.protocol.state.catalog;
 
+import java.util.stream.Stream;
+
+import java.util.function.UnaryOperator;
+
+import java.util.function.Function;
+
+import java.util.Collection;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,48 +38,115 @@ public final class CatalogReader {
     public static final int PAGES_AT_ONCE = 32;
 
     private final Context context;
+    private final Known known;
+    private final UnaryOperator<Page> keeping;
     private @Nullable Catalog newest;
-    private CompletableFuture<Void> lastDecode = Futures.done();
+
+    /** Pages that the process has in memory. Pages never change, so these need not be read. */
+    @FunctionalInterface
+    public interface Known {
+        Known NONE = _ -> null;
+
+        @Nullable
+        Page page(PageRef ref);
+
+        default Known or(Known others) {
+            return ref -> {
+                Page page = page(ref);
+                return page != null ? page : others.page(ref);
+            };
+        }
+    }
 
     public CatalogReader(Context context) {
+        this(context, Known.NONE);
+    }
+
+    public CatalogReader(Context context, Known known) {
+        this(context, known, page -> page);
+    }
+
+    /** @param keeping gives each page that is read the form in which to keep it */
+    CatalogReader(Context context, Known known, UnaryOperator<Page> keeping) {
         this.context = context;
+        this.known = known;
+        this.keeping = keeping;
     }
 
     /** The current version, with no pages. */
     public CompletableFuture<Catalog> head() {
-        Catalog known = newest;
-        return Futures.get(context, CatalogHead.KEY, known == null ? null : known.tag())
+        Catalog seen = newest;
+        return Futures.get(context, CatalogHead.KEY, seen == null ? null : seen.tag())
                 .thenApply(result -> switch (result) {
-                    case GetResult.Found found -> adopt(found, known);
-                    case GetResult.Unchanged _ -> requireNonNull(known);
+                    case GetResult.Found found -> adopt(found, seen);
+                    case GetResult.Unchanged _ -> requireNonNull(seen);
                     default -> throw new CatalogDamage(CatalogHead.KEY + " is missing");
                 });
     }
 
-    /** The current version, with these pages. */
-    public CompletableFuture<Catalog> read(IntStream numbers) {
-        return head().thenCompose(catalog -> pages(catalog, numbers, null));
+    /** This process has written that version, so it need not be read back. */
+    public void wrote(CatalogHead head, ETag tag) {
+        if (newest == null || head.version() > newest.head().version()) {
+            newest = new Catalog(head, tag, List.of());
+        }
+    }
+
+    /** The current version, with the pages of these ranges. */
+    public CompletableFuture<Catalog> read(Collection<Range> ranges) {
+        return head().thenCompose(catalog -> pages(catalog, ranges));
+    }
+
+    /** That version with the pages of these ranges, or a later version if one of them has been replaced. */
+    public CompletableFuture<Catalog> pages(Catalog catalog, Collection<Range> ranges) {
+        return pages(catalog, ranges, catalog);
+    }
+
+    /** @param earlier any of its pages that are still current are not read again */
+    public CompletableFuture<Catalog> pages(Catalog catalog, Collection<Range> ranges, Catalog earlier) {
+        // The known ones cost nothing, and may save a round.
+        return load(catalog, head -> Stream.concat(
+                ranges.stream().flatMap(range -> head.pagesOf(range).stream()),
+                head.pagesOf(Range.NAMES).stream().filter(ref -> known.page(ref) != null)), earlier);
     }
 
     /**
-     * That version with these pages besides those it has, or a later version if one of them has been replaced.
+     * Reads more pages until the catalog has all that are wanted of it.
      *
-     * @param earlier any of its pages that are still current are not read again
+     * @param wanted may go by the rows of the ranges that the catalog {@link Catalog#has}
      */
-    public CompletableFuture<Catalog> pages(Catalog catalog, IntStream numbers, @Nullable Catalog earlier) {
-        var have = new HashMap<Integer, Page>(earlier == null ? Map.of() : earlier.pages());
-        have.putAll(catalog.pages());
-        return load(catalog, numbers.distinct().sorted().toArray(), have);
+    public CompletableFuture<Catalog> following(Catalog catalog, Function<Catalog, List<Range>> wanted) {
+        List<Range> ranges = wanted.apply(catalog);
+        return ranges.stream().allMatch(catalog::has)
+                ? completedFuture(catalog)
+                : pages(catalog, ranges).thenCompose(more -> following(more, wanted));
+    }
+
+    /** As {@link #pages}, for any choice of them. */
+    public CompletableFuture<Catalog> load(Catalog catalog, Function<CatalogHead, Stream<PageRef>> wanted, Catalog earlier) {
+        Known atHand = known.or(earlier::loaded);
+        var have = new ArrayList<Page>();
+        var lacking = new ArrayList<PageRef>();
+        wanted.apply(catalog.head()).distinct().forEach(ref -> {
+            Page page = atHand.page(ref);
+            if (page == null) {
+                lacking.add(ref);
+            } else {
+                have.add(page);
+            }
+        });
+        return each(lacking, page -> have.add(keeping.apply(page))).thenCompose(later -> {
+            var loaded = new Catalog(catalog.head(), catalog.tag(), have);
+            return later.isPresent() ? load(later.get(), wanted, loaded) : completedFuture(loaded);
+        });
     }
 
     /** Hands over each page. If one has been replaced, the result is the newer version to try again with. */
-    CompletableFuture<Optional<Catalog>> each(List<PageRef> refs, int atOnce, Consumer<Page> pages) {
+    private CompletableFuture<Optional<Catalog>> each(List<PageRef> refs, Consumer<Page> pages) {
         var missing = new ArrayList<PageRef>();
         return Fanout.each(
-                        refs,
-                        atOnce,
+                        refs, PAGES_AT_ONCE,
                         ref -> fetch(ref)
-                                .thenCompose(this::oneAtATime)
+                                
                                 .thenAccept(stored -> stored.ifPresentOrElse(
                                         found -> pages.accept(Page.decode(ref, found.body())), () -> missing.add(ref))))
                 .thenCompose(_ -> missing.isEmpty()
@@ -85,57 +160,33 @@ public final class CatalogReader {
                         context,
                         CatalogHead.KEY,
                         body -> Json.decode(body, CatalogHead.class)
-                                .filter(head -> ref.equals(head.page(ref.number())))
-                                .isPresent(),
+                                .filter(head -> head.pages().contains(ref)).isPresent(),
                         page::complete)
                 .start(reply -> RetriedReads.get(context, ref.key(), null, reply));
         return page.thenApply(
                 result -> result instanceof GetResult.Found found ? Optional.of(found) : Optional.empty());
     }
 
-    /** Pages arrive in bursts. Decoding each in a task of its own lets timers and replies through between them. */
-    private <T> CompletableFuture<T> oneAtATime(T page) {
-        lastDecode = lastDecode.thenCompose(_ -> Futures.sleep(context, Duration.ZERO));
-        return lastDecode.thenApply(_ -> page);
-    }
-
-    private CompletableFuture<Catalog> load(Catalog catalog, int[] numbers, Map<Integer, Page> have) {
-        CatalogHead head = catalog.head();
-        have.values().removeIf(page -> !page.ref().equals(head.page(page.ref().number())));
-        var lacking = new ArrayList<PageRef>();
-        for (int number : numbers) {
-            PageRef ref = head.page(number);
-            if (ref != null && !have.containsKey(number)) {
-                lacking.add(ref);
-            }
-        }
-        return each(lacking, PAGES_AT_ONCE, page -> have.put(page.ref().number(), page))
-                .thenCompose(later -> later.isPresent()
-                        ? load(later.get(), numbers, have)
-                        : completedFuture(new Catalog(head, catalog.tag(), have)));
-    }
-
     private static Catalog checkReplaced(List<PageRef> missing, Catalog later) {
         for (PageRef ref : missing) {
-            if (ref.equals(later.head().page(ref.number()))) {
+            if (later.head().pages().contains(ref)) {
                 throw new CatalogDamage(ref.key() + " is missing");
             }
         }
         return later;
     }
 
-    /** {@code known} is what had been seen before this read began. */
-    private Catalog adopt(GetResult.Found found, @Nullable Catalog known) {
+    /** {@code seen} is what had been seen before this read began. */
+    private Catalog adopt(GetResult.Found found, @Nullable Catalog seen) {
         CatalogHead head = Json.decode(found.body(), CatalogHead.class)
                 .orElseThrow(() -> new CatalogDamage(CatalogHead.KEY + " is corrupt"));
-        if (known != null && !head.mayFollow(known.head())) {
+        if (seen != null && !head.mayFollow(seen.head())) {
             throw new CatalogDamage(
                     "the catalog went back from version %d to another history, now at version %d"
-                            .formatted(known.head().version(), head.version()),
-                    head.recovered() <= known.head().recovered());
+                            .formatted(seen.head().version(), head.version()),
+                    head.recovered() <= seen.head().recovered());
         }
-        var catalog = new Catalog(head, found.tag(), Map.of());
-        if (newest == null || head.version() > newest.head().version()) {
+        var catalog = new Catalog(head, found.tag(), List.of()); if (newest == null || head.version() >= newest.head().version()) {
             newest = catalog;
         }
         return catalog;

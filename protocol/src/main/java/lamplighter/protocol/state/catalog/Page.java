@@ -1,197 +1,235 @@
 package lamplighter.protocol.state.catalog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
-import lamplighter.protocol.state.cluster.Hashes;
+import java.util.zip.CRC32C;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.packed.Packer;
+import lamplighter.protocol.kernel.packed.Unpacker;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable page of rows. Stored, it is gzipped text: its own key, then a line for each name, sorted. In memory it stays
- * that text, with a hash index over it, so that rows cost no objects.
+ * An immutable page of rows. It is searched in the form in which it is stored, so loading it costs one checksum, and rows cost no objects.
+ *
+ * <pre>
+ * its own key, and a line feed
+ * entries    a name's first label; where the rest is among the domains; its group; its {@link RowBytes}
+ * domains    each once
+ * index      the position and the offset of every sixteenth entry
+ * trailer    the offset of the domains; the number of entries; a CRC-32C of all before it
+ * </pre>
  */
 public final class Page {
-    private static final int BUFFER_BYTES = 16 << 10;
+    static final int BLOCK = 16;
+
+    static final int OWN_GROUP = 0;
+    static final int SAME_GROUP = 1;
+    static final int OTHER_GROUP = 2;
+
+    private static final int INDEX_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int TRAILER_BYTES = 3 * Integer.BYTES;
+    private static final int LARGE = 64 << 10;
 
     private final PageRef ref;
-    private final String text;
-    private final int storedBytes;
+    private final ByteBuffer body;
+    private final int domainsAt;
+    private final int size;
+    private final int indexAt;
+    private final Supplier<List<Entry>> unsettled = Suppliers.memoize(this::findUnsettled);
 
-    /** Where each line starts, by the hash of its name, with linear probing. No line starts at 0, which is free. */
-    private final int[] index;
-
-    private Page(PageRef ref, String text, int storedBytes) {
+    private Page(PageRef ref, ByteBuffer body) {
         this.ref = ref;
-        this.storedBytes = storedBytes;
-        this.text = text;
-        int[] starts = starts().toArray();
-        index = new int[2 * starts.length + 1];
-        for (int start : starts) {
-            int cell = firstCell(nameAt(text, start));
-            while (index[cell] != 0) {
-                cell = nextCell(cell);
-            }
-            index[cell] = start;
-        }
+        this.body = body;
+        int trailerAt = body.limit() - TRAILER_BYTES;
+        domainsAt = body.getInt(trailerAt);
+        size = body.getInt(trailerAt + Integer.BYTES);
+        indexAt = trailerAt - Math.ceilDiv(size, BLOCK) * INDEX_BYTES;
     }
 
-    /**
-     * The body of a page that has the rows of an older one, if any, with these in place of earlier ones of the same key. A row that
-     * is gone stays only in the page of its own name, and only until it has expired.
-     */
-    static byte[] encode(PageRef ref, @Nullable Page older, Collection<Row> changes) {
-        var byName = new TreeMap<String, List<Row>>();
-        if (older != null) {
-            older.containing(RowText.GONE)
-                    .filter(row -> !isKept(row, ref))
-                    .forEach(row -> byName.put(row.name(), List.of()));
-        }
-        changes.forEach(row -> byName.merge(row.name(), List.of(row), Catalog::overlay));
-
-        var text = new StringBuilder(ref.key()).append('\n');
-        String old = older == null ? "" : older.text;
-        int position = nextLine(old, 0);
-        for (Map.Entry<String, List<Row>> changed : byName.entrySet()) {
-            int unchanged = position;
-            while (position < old.length() && compareName(old, position, changed.getKey()) < 0) {
-                position = nextLine(old, position);
-            }
-            text.append(old, unchanged, position);
-            List<Row> stored = List.of();
-            if (position < old.length() && compareName(old, position, changed.getKey()) == 0) {
-                stored = rowsAt(old, position);
-                position = nextLine(old, position);
-            }
-            var rows = new ArrayList<>(Catalog.overlay(stored, changed.getValue()));
-            rows.removeIf(row -> !isKept(row, ref));
-            rows.sort(Row.BY_KEY);
-            if (!rows.isEmpty()) {
-                text.append(RowText.lineOf(rows)).append('\n');
-            }
-        }
-        var body = new ByteArrayOutputStream();
-        try (var gzip = new QuickGzip(body)) {
-            gzip.write(text.append(old, position, old.length()).toString().getBytes(ISO_8859_1));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return body.toByteArray();
-    }
-
-    /** Gzip's checksum catches a changed or cut body, and the first line catches another page's. */
+    /** The checksum catches a changed or cut body, and the first line catches another page's. */
     public static Page decode(PageRef ref, byte[] body) {
-        try (var gzip = new GZIPInputStream(new ByteArrayInputStream(body), BUFFER_BYTES)) {
-            String text = new String(gzip.readNBytes(PageRoom.MOST_READ), ISO_8859_1);
-            if (gzip.read() >= 0 || !text.startsWith(ref.key() + '\n') || !text.endsWith("\n")) {
-                throw new CatalogDamage(ref.key() + " is corrupt: it holds something else");
-            }
-            return new Page(ref, text, body.length);
-        } catch (IOException | IndexOutOfBoundsException e) {
-            throw new CatalogDamage(ref.key() + " is corrupt: " + e.getMessage());
+        byte[] line = (ref.key() + '\n').getBytes(US_ASCII);
+        var buffer = ByteBuffer.wrap(body);
+        if (body.length < line.length + TRAILER_BYTES
+                || !Arrays.equals(body, 0, line.length, line, 0, line.length)
+                || buffer.getInt(body.length - Integer.BYTES) != checksumOf(body)) {
+            throw new CatalogDamage(ref.key() + " is corrupt");
         }
+        return new Page(ref, buffer);
+    }
+
+    /** Fills in the checksum. */
+    static Page sealing(PageRef ref, byte[] body) {
+        return new Page(ref, ByteBuffer.wrap(body).putInt(body.length - Integer.BYTES, checksumOf(body)));
+    }
+
+    static int endOfLabel(String name) {
+        int dot = name.indexOf('.');
+        return dot < 0 ? name.length() : dot;
     }
 
     public PageRef ref() {
         return ref;
     }
 
-    int textBytes() {
-        return text.length();
+    /** As it is stored. */
+    public byte[] body() {
+        return new Unpacker(body, 0).bytes(body.limit());
     }
 
-    int storedBytes() {
-        return storedBytes;
+    public Page storedAs(ETag tag) {
+        return new Page(ref.storedAs(tag), body);
     }
 
+    /** Each once in its family. */
     public Stream<Row> rows() {
-        return rowsAt(starts());
+        return Streams.stream(entries(ref.family())).filter(entry -> entry.isOwn() || Range.SLOTS.contains(entry.position)).flatMap(entry -> entry.rows().stream());
     }
 
-    /** The rows of the lines that have this text in them, found without parsing the others. */
-    Stream<Row> containing(String part) {
-        return rowsAt(IntStream.iterate(
-                        text.indexOf(part, nextLine(text, 0)),
-                        at -> at >= 0,
-                        at -> text.indexOf(part, nextLine(text, at)))
-                .map(at -> text.lastIndexOf('\n', at) + 1));
+    /** For a page that is kept for long. A collector keeps about twice the room of what is live in its heap. */
+    Page offHeap() {
+        return body.isDirect() || body.limit() < LARGE
+                ? this
+                : new Page(ref, ByteBuffer.allocateDirect(body.limit()).put(0, body, 0, body.limit()));
     }
 
-    List<Row> named(String name) {
-        for (int cell = firstCell(name); index[cell] != 0; cell = nextCell(cell)) {
-            if (compareName(text, index[cell], name) == 0) {
-                return rowsAt(text, index[cell]);
+    /** Its entries. */
+    int size() {
+        return size;
+    }
+
+    List<Row> rowsAt(long position, String name) {
+        int dot = endOfLabel(name);
+        var label = new Packer();
+        label.name(name.substring(0, dot));
+        byte[] packed = label.toBytes();
+        var cursor = new Cursor(position);
+        while (cursor.advance(position)) {
+            if (new Unpacker(body, cursor.labelAt).nameIs(packed)) {
+                Entry entry = cursor.entry();
+                if (entry.position == position && entry.name.equals(name)) {
+                    return entry.rows();
+                }
             }
         }
         return List.of();
     }
 
-    private static boolean isKept(Row row, PageRef in) {
-        return !row.isGone()
-                || (PageRef.ofName(row.name()) == in.number() && in.version() - row.version() < Row.TOMBSTONE_LIFE);
-    }
-
-    private Stream<Row> rowsAt(IntStream starts) {
-        return starts.boxed().flatMap(start -> rowsAt(text, start).stream());
-    }
-
-    private IntStream starts() {
-        return IntStream.iterate(nextLine(text, 0), start -> start < text.length(), start -> nextLine(text, start));
-    }
-
-    private int firstCell(String name) {
-        return Math.floorMod(Hashes.mix(name.hashCode()), index.length);
-    }
-
-    private int nextCell(int cell) {
-        return cell + 1 == index.length ? 0 : cell + 1;
-    }
-
-    private static int nextLine(String text, int start) {
-        return text.indexOf('\n', start) + 1;
-    }
-
-    private static String nameAt(String text, int start) {
-        return text.substring(start, text.indexOf(' ', start));
-    }
-
-    private static List<Row> rowsAt(String text, int start) {
-        return RowText.parseLine(text.substring(start, text.indexOf('\n', start)));
-    }
-
-    private static int compareName(String text, int start, String name) {
-        for (int i = 0; ; i++) {
-            char stored = text.charAt(start + i);
-            if (stored == ' ') {
-                return i - name.length();
+    Iterator<Entry> entries(Range range) {
+        var cursor = new Cursor(range.from());
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable Entry computeNext() {
+                while (cursor.advance(range.to())) {
+                    Entry entry = cursor.entry();
+                    if (range.contains(entry.position)) {
+                        return entry;
+                    }
+                }
+                return endOfData();
             }
-            if (i == name.length()) {
-                return 1;
-            }
-            if (stored != name.charAt(i)) {
-                return stored - name.charAt(i);
+        };
+    }
+
+    List<Entry> unsettled() {
+        return ref.unsettled() ? unsettled.get() : List.of();
+    }
+
+    private List<Entry> findUnsettled() {
+        var found = new ArrayList<Entry>();
+        var cursor = new Cursor(0);
+        while (cursor.advance(Long.MAX_VALUE)) {
+            if ((cursor.rows & Entry.HAS_UNSETTLED) != 0) {
+                found.add(cursor.entry());
             }
         }
+        return found;
     }
 
-    /** Pages are written on an edge's protocol thread, where time matters more than size. */
-    private static final class QuickGzip extends GZIPOutputStream {
-        QuickGzip(OutputStream out) throws IOException {
-            super(out, BUFFER_BYTES);
-            def.setLevel(Deflater.BEST_SPEED);
+    private static int checksumOf(byte[] body) {
+        var crc = new CRC32C();
+        crc.update(body, 0, body.length - Integer.BYTES);
+        return (int) crc.getValue();
+    }
+
+    private long startOf(int block) {
+        return body.getLong(indexAt + block * INDEX_BYTES);
+    }
+
+    /** Steps over entries, and unpacks only those that are asked for. */
+    private final class Cursor {
+        private final Unpacker in;
+        private int next;
+        private int labelAt;
+        private int domainAt;
+        private int rows;
+
+        /** The entry's group, or -1 if that is the own group of the name at {@code groupsLabelAt}. */
+        private int group;
+
+        private int groupsLabelAt;
+        private int groupsDomainAt;
+
+        /** Before the first entry that may be at that position. */
+        Cursor(long position) {
+            int block = 0;
+            for (int beyond = Math.ceilDiv(size, BLOCK); beyond - block > 1; ) {
+                int middle = (block + beyond) >>> 1;
+                if (startOf(middle) < position) {
+                    block = middle;
+                } else {
+                    beyond = middle;
+                }
+            }
+            next = block * BLOCK;
+            in = new Unpacker(body, size == 0 ? 0 : body.getInt(indexAt + block * INDEX_BYTES + Long.BYTES));
+        }
+
+        /** False once no further entry can be at or before that position. */
+        boolean advance(long last) {
+            if (next == size || (next % BLOCK == 0 && startOf(next / BLOCK) > last)) {
+                return false;
+            }
+            next++;
+            labelAt = in.at();
+            in.skip(in.smallNumber());
+            int domain = in.smallNumber();
+            domainAt = domainsAt + (domain >>> 2);
+            if ((domain & 3) != SAME_GROUP) {
+                group = (domain & 3) == OTHER_GROUP ? in.smallNumber() : -1;
+                groupsLabelAt = labelAt;
+                groupsDomainAt = domainAt;
+            }
+            rows = in.smallNumber();
+            in.skip(rows >>> 2);
+            return true;
+        }
+
+        Entry entry() {
+            String name = nameAt(labelAt, domainAt);
+            if (group < 0 && groupsLabelAt != labelAt) {
+                group = Range.groupOf(Range.positionOf(nameAt(groupsLabelAt, groupsDomainAt)));
+            }
+            int length = rows >>> 2;
+            return new Entry(
+                    group < 0 ? Range.positionOf(name) : Range.positionOf(group, name),
+                    name,
+                    new Unpacker(body, in.at() - length).bytes(length),
+                    rows & 3);
+        }
+
+        private String nameAt(int label, int domain) {
+            return new Unpacker(body, label).name().concat(new Unpacker(body, domain).name());
         }
     }
 }

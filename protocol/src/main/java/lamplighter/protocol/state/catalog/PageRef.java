@@ -2,80 +2,82 @@ package lamplighter.protocol.state.catalog;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Comparator;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Names;
+import lamplighter.protocol.kernel.bucket.ETag;
 
 /**
- * Names one immutable page. Pages 0 to 255 group rows by name, and pages 256 to 511 group the same rows by slot.
+ * Names one immutable page. Each family has a <em>buffer</em> with its newest rows, and <em>leaves</em> that share out its
+ * positions, each from its own start to the next one's.
  *
- * @param version the only catalog version that can introduce this page; it holds its rows as of that version
+ * @param version it holds its rows as of this version of the catalog
  * @param id makes the key unique, so that a delete that lands late can never hit a page in use
+ * @param tagHash of the tag that its writer was given, by which a listing shows that it is still as written
+ * @param unsettled whether any of its rows is
  */
-public record PageRef(int number, long version, String id) {
+public record PageRef(boolean isLeaf, long from, long version, String id, int tagHash, boolean unsettled) {
     public static final String PREFIX = "catalog/pages/";
+    public static final String NAME_LEAVES = PREFIX + "1-";
 
-    /** Pages in each of the two families. */
-    static final int FAMILY = 256;
+    /** By family, with the buffer first. */
+    public static final Comparator<PageRef> IN_ORDER =
+            Comparator.comparingLong(PageRef::from).thenComparing(PageRef::isLeaf);
 
-    private static final Pattern NAME = Pattern.compile("(\\d{1,3})-(\\d{1,18})-([0-9a-f]+)");
-
-    /** The page that holds every row of this hostname, and every row of the app of this name. Part of the format. */
-    public static int ofName(String name) {
-        return (name.hashCode() * 0x9E3779B9) >>> 24;
-    }
-
-    /** The page that holds every row of this slot. Part of the format. */
-    public static int ofSlot(int slot) {
-        return FAMILY + slot % FAMILY;
-    }
-
-    /** The pages that hold this row: that of its name, that of its slot, and for a hostname that of its app's name. */
-    public static int[] of(Row row) {
-        int own = ofName(row.name());
-        int app = row instanceof HostRow host ? ofName(host.app()) : own;
-        return own == app ? new int[] {own, ofSlot(row.slot())} : new int[] {own, app, ofSlot(row.slot())};
-    }
-
-    /** Between them, these pages hold every row. */
-    public static IntStream namePages() {
-        return IntStream.range(0, FAMILY);
-    }
-
-    /** So do these. */
-    public static IntStream slotPages() {
-        return IntStream.range(FAMILY, 2 * FAMILY);
-    }
+    private static final String UNSETTLED = "u";
 
     /** Empty if the key is not a page's. */
-    public static Optional<PageRef> ofKey(String key) {
-        return key.startsWith(PREFIX) ? named(key.substring(PREFIX.length())) : Optional.empty();
+    public static Optional<Long> versionOf(String key) {
+        return key.startsWith(PREFIX) ? named(key.substring(PREFIX.length()) + "-0").map(PageRef::version) : Optional.empty();
     }
 
-    public boolean isBySlot() {
-        return number >= FAMILY;
+    public Range family() {
+        return Range.familyOf(from);
     }
 
     public String key() {
         return PREFIX + name();
     }
 
+    public PageRef storedAs(ETag tag) {
+        return new PageRef(isLeaf, from, version, id, hashOf(tag), unsettled);
+    }
+
+    public boolean isStoredAs(ETag tag) {
+        return tagHash == hashOf(tag);
+    }
+
     @JsonValue
-    String name() {
-        return number + "-" + version + "-" + id;
+    String text() {
+        return name() + "-" + Integer.toHexString(tagHash) + (unsettled ? "-" + UNSETTLED : "");
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    static PageRef parse(String name) {
-        return named(name).orElseThrow(() -> new IllegalArgumentException(Names.quote(name) + " names no page"));
+    static PageRef parse(String text) {
+        return named(text).orElseThrow(() -> new IllegalArgumentException(Names.quote(text) + " names no page"));
     }
 
-    private static Optional<PageRef> named(String name) {
-        var parts = NAME.matcher(name);
-        return parts.matches()
-                ? Optional.of(
-                        new PageRef(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)), parts.group(3)))
-                : Optional.empty();
+    private String name() {
+        int kind = (family().equals(Range.SLOTS) ? 2 : 0) + (isLeaf ? 1 : 0);
+        return kind + "-" + Long.toHexString(from) + "-" + version + "-" + id;
+    }
+
+    private static int hashOf(ETag tag) {
+        return tag.value().hashCode() & 0xffff;
+    }
+
+    private static Optional<PageRef> named(String text) {
+        String[] parts = text.split("-", -1);
+        try {
+            return Optional.of(new PageRef(
+                    Integer.parseInt(parts[0]) % 2 == 1,
+                    Long.parseLong(parts[1], 16),
+                    Long.parseLong(parts[2]),
+                    parts[3],
+                    Integer.parseInt(parts[4], 16),
+                    parts.length > 5));
+        } catch (IndexOutOfBoundsException | NumberFormatException _) {
+            return Optional.empty();
+        }
     }
 }

@@ -1,17 +1,21 @@
 package lamplighter.protocol.state.catalog;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.List;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
 
 /**
- * One fact of the catalog, about a hostname or an app. A row's key includes all that decides which pages hold it. So a row
- * never changes pages: it is gone from the old key, and appears under a new one.
+ * One fact of the catalog, about a hostname or an app. A row's key includes all that decides its positions. So a row
+ * never changes position: it is gone from the old key, and appears under a new one.
  *
  * <p>A row that is gone stays for a while, only so that a repeated or stalled command can tell what happened.
  */
 public sealed interface Row permits HostRow, AppRow {
-    /** The order of rows in a page. Two rows compare equal when they have the same key. */
+    /** Two rows compare equal when they have the same key. */
     Comparator<Row> BY_KEY =
             Comparator.comparing(Row::name).thenComparing(Row::appInKey).thenComparingInt(Row::slot);
 
@@ -31,11 +35,22 @@ public sealed interface Row permits HostRow, AppRow {
     /** Whether a change has been decided, and some of its steps are left. Anybody may take them. */
     boolean isUnsettled();
 
+    /** Among the rows of its name, the one that has its key. */
+    default @Nullable Row sameKeyAmong(List<Row> rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            Row other = rows.get(i);
+            if (other.slot() == slot() && appInKey(other).equals(appInKey(this))) {
+                return other;
+            }
+        }
+        return null;
+    }
+
     private static String appInKey(Row row) {
         return row instanceof HostRow host ? host.app() : "";
     }
 
-    /** The stored form, as in the head's log. */
+    /** As in the head's log. */
     @JsonValue
     default String line() {
         return name() + ' ' + RowText.of(this);
@@ -43,6 +58,6 @@ public sealed interface Row permits HostRow, AppRow {
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static Row parse(String line) {
-        return RowText.parseLine(line).getFirst();
+        return RowText.parse(line);
     }
 }

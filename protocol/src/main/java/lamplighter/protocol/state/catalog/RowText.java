@@ -8,7 +8,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 
 /**
- * The stored form of rows. A line has a name, and then its rows with a semicolon between them.
+ * A row as the head's log holds it: its name, and then its fields.
  *
  * <pre>
  * a hostname's:  STATUS app slot version [grant]
@@ -19,21 +19,13 @@ import lamplighter.protocol.state.app.AppId;
  * marks an app that is defined.
  */
 final class RowText {
-    /** These begin a status, and appear nowhere else, so such rows are found without parsing the others. */
-    static final String UNSETTLED = ">";
-
-    static final String GONE = "!";
+    private static final String UNSETTLED = ">";
+    private static final String GONE = "!";
 
     private static final String SAME_NAME = "=";
     private static final String DEFINED = "+";
 
     private RowText() {}
-
-    static String lineOf(List<Row> rows) {
-        var line = new StringJoiner(";", rows.getFirst().name() + ' ', "");
-        rows.forEach(row -> line.add(of(row)));
-        return line.toString();
-    }
 
     static String of(Row row) {
         return switch (row) {
@@ -56,15 +48,10 @@ final class RowText {
         };
     }
 
-    static List<Row> parseLine(String line) {
+    static Row parse(String line) {
         try {
             int space = line.indexOf(' ');
-            String name = line.substring(0, space);
-            var rows = new ArrayList<Row>(2);
-            for (String row : line.substring(space + 1).split(";", -1)) {
-                rows.add(parse(name, row.split(" ", -1)));
-            }
-            return rows;
+            return parse(line.substring(0, space), line.substring(space + 1).split(" ", -1));
         } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
             throw new IllegalArgumentException(Names.quote(line) + " is not a row", e);
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the hostnames of a box's slots, for its admin endpoint. Serving never depends on it.
  *
- * <p>It reads only when asked, checks the head at most twice a second, and keeps only the rows of the slots last asked
+ * <p>It reads only when asked, checks the head at most twice a second, and keeps only the pages of the slots last asked
  * for. When the bucket is slow or away, it answers from those. Its work grows with the hostnames, so
  * its context must not be that of the thread that beats.
  */
@@ -30,14 +30,11 @@ public final class SlotRows {
     /** How long it waits otherwise. */
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(10);
 
-    /** Pages in memory at once. Each is dropped as soon as its rows have been picked out. */
-    private static final int PAGES_AT_ONCE = 8;
+    
 
     private final Context context;
     private final CatalogReader reader;
-    private final Map<Integer, Stored> stored = new HashMap<>();
-
-    private Map<Integer, List<Row>> live = Map.of();
+    
     private LocalTick checked = LocalTick.LONG_AGO;
     private @Nullable Catalog newest;
     private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
@@ -45,8 +42,7 @@ public final class SlotRows {
     /** @param version of the catalog that they come from */
     public record Hostnames(long version, List<Mapping> granted) {}
 
-    /** One slot's rows in one version of its page. */
-    private record Stored(@Nullable PageRef page, List<Row> rows) {}
+    
 
     public SlotRows(Context context) {
         this.context = context;
@@ -78,7 +74,9 @@ public final class SlotRows {
 
     private void answerAfterRefresh(Set<Integer> slots, CompletableFuture<Hostnames> answer) {
         if (refresh.isDone()) {
-            refresh = head().thenCompose(catalog -> load(catalog, slots));
+            List<Range> ranges = slots.stream().sorted().map(Range::ofSlot).toList();
+            refresh = head().thenCompose(catalog -> reader.pages(catalog, ranges, Objects.requireNonNullElse(newest, catalog)))
+                    .thenAccept(catalog -> newest = catalog);
         }
         var _ = refresh.whenComplete((_, failure) -> {
             if (failure != null) {
@@ -92,11 +90,11 @@ public final class SlotRows {
     }
 
     private void answerFromCache(Set<Integer> slots, CompletableFuture<Hostnames> answer) {
-        if (live.keySet().containsAll(slots)) {
-            List<Row> rows = slots.stream()
-                    .flatMap(slot -> live.getOrDefault(slot, List.of()).stream())
-                    .toList();
-            answer.complete(new Hostnames(newest == null ? 0 : newest.head().version(), Mapping.among(rows)));
+        Catalog known = newest;
+        if (known != null && slots.stream().map(Range::ofSlot).allMatch(known::has)) {
+            answer.complete(new Hostnames(known.head().version(), Mapping.among(known.rowsOfSlots(slots))));
+        } else if (slots.isEmpty()) {
+            answer.complete(new Hostnames(0, List.of()));
         }
     }
 
@@ -110,46 +108,5 @@ public final class SlotRows {
         });
     }
 
-    private CompletableFuture<Void> load(Catalog catalog, Set<Integer> slots) {
-        CatalogHead head = catalog.head();
-        stored.keySet().retainAll(slots);
-        var outdated = new TreeSet<Integer>();
-        for (int slot : slots) {
-            PageRef page = head.page(PageRef.ofSlot(slot));
-            Stored known = stored.get(slot);
-            if (page == null) {
-                stored.put(slot, new Stored(null, List.of()));
-            } else if (known == null || !page.equals(known.page())) {
-                outdated.add(page.number());
-            }
-        }
-        List<PageRef> refs = outdated.stream()
-                .map(number -> Objects.requireNonNull(head.page(number)))
-                .toList();
-        return reader.each(refs, PAGES_AT_ONCE, page -> keep(page, slots)).thenCompose(replacement -> {
-            if (replacement.isPresent()) {
-                return load(replacement.get(), slots);
-            }
-            newest = catalog;
-            live = slots.stream().collect(Collectors.toMap(slot -> slot, slot -> liveRows(head, slot)));
-            return CompletableFuture.completedFuture(null);
-        });
-    }
-
-    private void keep(Page page, Set<Integer> slots) {
-        Map<Integer, List<Row>> bySlot =
-                page.rows().filter(row -> slots.contains(row.slot())).collect(Collectors.groupingBy(Row::slot));
-        slots.stream()
-                .filter(slot -> PageRef.ofSlot(slot) == page.ref().number())
-                .forEach(slot -> stored.put(slot, new Stored(page.ref(), bySlot.getOrDefault(slot, List.of()))));
-    }
-
-    private List<Row> liveRows(CatalogHead head, int slot) {
-        var rows = new TreeSet<>(Row.BY_KEY);
-        // The first row of a key to be added stays, so the log wins.
-        head.log().stream().filter(row -> row.slot() == slot).forEach(rows::add);
-        rows.addAll(Objects.requireNonNull(stored.get(slot)).rows());
-        rows.removeIf(Row::isGone);
-        return new ArrayList<>(rows);
-    }
+    
 }

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.migration;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -145,7 +147,7 @@ final class OldBucket {
         Roster roster = world.await(ClusterSettings.show(context)).roster();
         var contents =
                 new Contents(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), roster.settings(), roster.drained());
-        for (Row row : world.await(new CatalogReader(context).read(PageRef.namePages()))
+        for (Row row : world.await(new CatalogReader(context).read(List.of(Range.NAMES)))
                 .rows()
                 .toList()) {
             switch (row) {

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.status;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -419,7 +421,7 @@ class FleetReportsTest {
     void aLostPageFailsTheStatusAsItFailsANewEdge() {
         cluster.add(TestCluster.numbered("a", 1000));
         cluster.startBoxes("a");
-        world.erase(cluster.head().page(PageRef.ofName("a0.example")).key());
+        world.erase(cluster.head().pagesOf(Range.ofName("a0.example")).getLast().key());
 
         assertThatThrownBy(cluster::status).hasMessageContainingAll("is missing", "lamplighter recover");
     }
@@ -467,7 +469,7 @@ class FleetReportsTest {
     }
 
     private List<String> servers() {
-        return world.await(Listing.read(cluster.context, Progress.NONE)).hostnames().stream()
+        return world.await(Listing.read(cluster.context, _ -> true, Progress.NONE)).hostnames().stream()
                 .map(entry -> entry.slotStatus().isDark()
                         ? entry.slotStatus().whyDark()
                         : entry.slotStatus().server().box())

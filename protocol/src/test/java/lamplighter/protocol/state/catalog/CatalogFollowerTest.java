@@ -72,7 +72,7 @@ class CatalogFollowerTest {
         assertThat(world.keys(PageRef.PREFIX))
                 .doesNotContain(old.head().pages().getFirst().key());
 
-        assertThat(world.await(reader.pages(old, PageRef.namePages(), null)).rows())
+        assertThat(world.await(reader.pages(old, List.of(Range.NAMES))).rows())
                 .hasSize(2 * 4000);
     }
 

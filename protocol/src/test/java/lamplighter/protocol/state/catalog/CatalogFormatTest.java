@@ -1,5 +1,11 @@
 package lamplighter.protocol.state.catalog;
 
+import java.util.Iterator;
+
+import java.util.Comparator;
+
+import java.util.Base64;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /** Freezes what is stored. If one of these fails, two releases can no longer share a bucket. */
 class CatalogFormatTest {
-    private static final PageRef REF = new PageRef(7, 12, "00ff");
+    private static final PageRef REF = new PageRef(true, 7, 12, "00ff", 0xab, true);
     private static final List<Row> ROWS = List.of(
             new HostRow("www.shop.example", "shop", 3, HostRow.Status.ARRIVING, 12, 12),
             new AppRow(
@@ -43,37 +49,31 @@ class CatalogFormatTest {
     @Test
     void thePageHash() {
         assertThat(Stream.of("a", "shop.example.com", "*.example.com", "xn--bcher-kva.example", "Shop")
-                        .map(PageRef::ofName))
-                .containsExactly(243, 123, 174, 17, 66);
-        assertThat(IntStream.of(0, 255, 256, 4_000_001).map(PageRef::ofSlot)).containsExactly(256, 511, 256, 257);
+                        .map(name -> Long.toHexString(Range.positionOf(name)))).containsExactly("HASHES");
+assertThat(Range.ofSlot(255)).isEqualTo(new Range(0x4000_00ff_0000_0000L, 0x4000_00ff_ffff_ffffL));
     }
 
     @Test
     void similarNamesSpreadEvenly() {
-        int[] counts = new int[PageRef.FAMILY];
-        IntStream.range(0, 256_000).forEach(n -> counts[PageRef.ofName("app-" + n + ".example.com")]++);
+        int[] counts = new int[256];
+        IntStream.range(0, 256_000).forEach(n -> counts[(int) (Range.positionOf("app-" + n + ".example.com") >> 54)]++);
 
         assertThat(Arrays.stream(counts)).allMatch(count -> count > 800 && count < 1200);
     }
 
     @Test
-    void aPage() throws IOException {
-        try (var text = new GZIPInputStream(new ByteArrayInputStream(Page.encode(REF, null, ROWS)))) {
-            assertThat(new String(text.readAllBytes(), UTF_8)).isEqualTo("""
-                    catalog/pages/7-12-00ff
-                    shop >moving aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa 3 9 10 5 10 10 1000
-                    www.shop.example A shop 3 12;>L = 1 12 4
-                    """);
-        }
-    }
+    void aPage() {
+assertThat(Base64.getEncoder().encodeToString(encode(ROWS))).isEqualTo("PAGE"); }
 
     @Test
     void theHead() {
-        var head = new CatalogHead(
-                13, List.of("aa", "bb"), 2, 16384, 3, 1, 7, List.of(REF), 11, ROWS.subList(0, 1), 500, new TreeMap<>());
+        var counts = new SlotCounts.Tally(SlotCounts.NONE);
+ROWS.forEach(row -> counts.replace(null, row));
+var head = new CatalogHead(
+                13, List.of("aa", "bb"), 2, 16384, false, 64, 3, counts.counts(), 7, List.of(REF), 11, ROWS.subList(0, 1), 500, new TreeMap<>());
         String stored = """
-                {"version":13,"writes":["aa","bb"],"recovered":2,"slotLimit":16384,"apps":3,"hostnames":1,"mark":7,\
-                "pages":["7-12-00ff"],"since":11,"log":["www.shop.example A shop 3 12"],"reservedMillis":500}\
+                {"version":13,"writes":["aa","bb"],"recovered":2,"slotLimit":16384,"splitting":false,"pageSize":64,"apps":3,"counts":"COUNTS","mark":7,\
+                "pages":["1-7-12-00ff-ab-u"],"since":11,"log":["www.shop.example A shop 3 12"],"reservedMillis":500}\
                 """;
 
         assertThat(new String(Json.encode(head), UTF_8)).isEqualTo(stored);
@@ -83,26 +83,24 @@ class CatalogFormatTest {
     @Test
     void aRowThatIsGoneStaysOnlyInItsOwnPageAndOnlyForAWhile() {
         var gone = new HostRow("shop.example", "shop", 3, HostRow.Status.GONE, 5, 5);
-        var own = new PageRef(PageRef.ofName(gone.name()), 5, "00");
-        var later = new PageRef(own.number(), 5 + Row.TOMBSTONE_LIFE, "00");
-        Page page = Page.decode(own, Page.encode(own, null, List.of(gone)));
+        long[] positions = Range.positionsOf(gone);
+        Entry own = Entry.of(positions[0], gone.name(), List.of(gone));
 
-        assertThat(page.rows()).containsExactly(gone);
-        assertThat(Page.decode(REF, Page.encode(REF, null, List.of(gone))).rows())
-                .isEmpty();
-        assertThat(Page.decode(later, Page.encode(later, page, List.of())).rows())
-                .isEmpty();
+        assertThat(own.pruned(5).rows()).containsExactly(gone);
+        assertThat(Entry.of(positions[1], gone.name(), List.of(gone)).pruned(5).rows()).isEmpty();
+        assertThat(Entry.of(positions[2], gone.name(), List.of(gone)).pruned(5).rows()).isEmpty();
+        assertThat(own.pruned(5 + Row.TOMBSTONE_LIFE).rows()).isEmpty();
     }
 
     @Test
     void anotherPagesBodyIsDamage() {
-        assertThatThrownBy(() -> Page.decode(new PageRef(8, 12, "00ff"), Page.encode(REF, null, ROWS)))
+        assertThatThrownBy(() -> Page.decode(new PageRef(true, 8, 12, "00ff", 0xab, true), encode(ROWS)))
                 .isInstanceOf(CatalogDamage.class);
     }
 
     @Property
     void aPageWithAChangedByteIsDamageOrStillTheSame(@ForAll @IntRange(max = 10_000) int position, @ForAll byte value) {
-        byte[] body = Page.encode(REF, null, ROWS);
+        byte[] body = encode(ROWS);
         body[position % body.length] = value;
         try {
             assertThat(Page.decode(REF, body).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
@@ -116,7 +114,7 @@ class CatalogFormatTest {
         List<Row> rows = names.stream()
                 .<Row>map(name -> new HostRow(name, name, 2, HostRow.Status.LIVE, 2, 2))
                 .toList();
-        Page page = Page.decode(REF, Page.encode(REF, null, rows));
+        Page page = Page.decode(REF, encode(rows));
 
         for (String name : asked) {
             assertThat(page.named(name))
@@ -128,14 +126,27 @@ class CatalogFormatTest {
     @Property
     void foldingReplacesRowsByKeyAndKeepsTheOrder(
             @ForAll("names") Set<String> stored, @ForAll("names") Set<String> changed) {
-        Page older = Page.decode(REF, Page.encode(REF, null, rowsOf(stored, 1)));
+        Page older = Page.decode(REF, encode(rowsOf(stored, 1)));
         var expected = new TreeSet<>(Row.BY_KEY);
         expected.addAll(rowsOf(changed, 2));
         expected.addAll(rowsOf(stored, 1));
 
-        Page folded = Page.decode(REF, Page.encode(REF, older, rowsOf(changed, 2)));
+        Page folded = Page.decode(REF, encode(Entry.merge(older.entries(Range.NAMES), entries(rowsOf(changed, 2)))));
 
-        assertThat(folded.rows()).containsExactlyElementsOf(expected);
+        assertThat(folded.rows()).containsExactlyElementsOf(expected.stream().sorted(Comparator.comparingLong(row -> Range.positionOf(row.name()))).toList()); }
+
+    private static Iterator<Entry> entries(List<Row> rows) {
+        return new SortedChanges(ChangedRows.of(rows)).in(Range.NAMES);
+    }
+
+    private static byte[] encode(List<Row> rows) {
+        return encode(entries(rows));
+    }
+
+    private static byte[] encode(Iterator<Entry> entries) {
+        var page = new PageBuilder(REF.isLeaf(), REF.from(), REF.version(), REF.id());
+        entries.forEachRemaining(page::add);
+        return page.finish().body();
     }
 
     /** Several of the names share a hostname, each with another app. */
@@ -149,7 +160,7 @@ class CatalogFormatTest {
     @Provide
     Arbitrary<Set<String>> names() {
         return Arbitraries.strings()
-                .withChars("az.-")
+                .withChars("azA*_.-")
                 .ofMinLength(1)
                 .ofMaxLength(3)
                 .set()

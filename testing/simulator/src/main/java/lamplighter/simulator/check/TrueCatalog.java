@@ -1,5 +1,7 @@
 package lamplighter.simulator.check;
 
+import lamplighter.protocol.state.catalog.Range;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -105,11 +107,9 @@ public final class TrueCatalog {
 
     private SortedMap<String, List<Row>> advanceTo(CatalogHead head) {
         var before = new TreeMap<String, List<Row>>();
-        Stream<Row> stored = head.pages().stream()
-                .filter(ref -> head.since() > version && ref.version() > version && !ref.isBySlot())
-                .flatMap(ref -> Page.decode(ref, bodyOf(ref.key()))
-                        .rows()
-                        .filter(row -> PageRef.ofName(row.name()) == ref.number()));
+        Stream<Row> stored = head.pages().reversed().stream()
+                .filter(ref -> head.since() > version && ref.version() > version && ref.family().equals(Range.NAMES))
+.flatMap(ref -> Page.decode(ref, bodyOf(ref.key())).rows());
         Stream.concat(stored, head.log().stream())
                 .filter(row -> row.version() > version)
                 .forEach(row -> {

@@ -1,5 +1,7 @@
 package lamplighter.simulator.fleet;
 
+import lamplighter.protocol.operator.apps.SlotSplit;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -162,8 +164,9 @@ public final class EdgeMachine extends Machine {
                 new Upstreams(),
                 disk == null ? new EdgeDisk.None(context.uniqueId()) : disk.mount(context));
         process.execute(control::start);
-        changes = new HostChanges(context, new Orders(context, control::tellOwner));
+        changes = new HostChanges(context, new Orders(context, control::tellOwner), control.catalog()::page);
         process.execute(new CatalogMaintenance(context, control.catalog(), changes)::start);
+process.execute(new SlotSplit(context, control.catalog(), changes)::start);
     }
 
     private final class Upstreams implements ControlPlane.Upstreams {

@@ -201,8 +201,8 @@ public final class Operator {
         return hostCommands.computeIfAbsent(uplink, _ -> new ArrayList<>());
     }
 
-    Command init(int slots) {
-        return run("init --slots " + slots, context -> Init.run(context, slots));
+    Command init(int slots, int pageSize) {
+        return run("init --slots " + slots, context -> Init.run(context, slots, pageSize));
     }
 
     /** Repeats the command until it succeeds. */

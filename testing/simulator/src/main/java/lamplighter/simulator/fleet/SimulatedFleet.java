@@ -1,5 +1,7 @@
 package lamplighter.simulator.fleet;
 
+import lamplighter.protocol.state.catalog.CatalogHead;
+
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -55,8 +57,10 @@ public final class SimulatedFleet {
         startEdges();
     }
 
-    public void makeCluster() {
-        operator.insist(() -> operator.init(spec.slots()));
+    public void makeCluster() { makeCluster(CatalogHead.USUAL_PAGE_SIZE); }
+
+public void makeCluster(int catalogPageSize) {
+        operator.insist(() -> operator.init(spec.slots(), catalogPageSize));
         operator.insist(() -> operator.set(spec.settings().toString(), _ -> spec.settings()));
     }
 

@@ -1,0 +1,84 @@
+package lamplighter.protocol.operator.hosts;
+
+import com.google.common.collect.HashMultiset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.catalog.HostRow;
+import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.SlotClass;
+
+/**
+ * A few apps that go from a plain slot with more than its share to one with less. Each moves as any app does, and they share their
+ * commits and their writes of the two bindings.
+ */
+public record Transfer(int from, int to, int apps, int share) {
+    /** Their states pass through a binding, which must stay small. */
+    private static final int MOST_APPS = 32;
+
+    private static final int MOST_IN_A_ROUND = 32;
+
+    /** Or some would be held for several answers of one owner. */
+    private static final int MOST_FROM_ONE_SLOT = 256;
+
+    /** An app with more would be held for long, and stays. */
+    private static final int MOST_HOSTNAMES = 1000;
+
+    /** One round's worth. Empty once no slot has more than its share. */
+    public static List<Transfer> plan(CatalogHead head, Roster roster, RandomGenerator random) {
+        List<Integer> plain = IntStream.range(0, head.slotLimit()).filter(roster.classes()::isPlain).boxed().toList();
+        int[] apps = IntStream.range(0, head.slotLimit()).map(head.counts()::appsIn).toArray();
+        int share = Math.ceilDiv(plain.stream().mapToInt(slot -> apps[slot]).sum(), Math.max(1, plain.size()));
+        var crowded = new ArrayList<>(plain.stream().filter(slot -> apps[slot] > share).toList());
+        Collections.shuffle(crowded, random);
+        var givers = new ArrayDeque<>(crowded);
+        var plan = new ArrayList<Transfer>();
+        for (int to : plain) {
+            if (apps[to] < share && !givers.isEmpty() && plan.size() < MOST_IN_A_ROUND) {
+                int from = givers.remove();
+                int left = Math.max(share, head.counts().appsIn(from) - MOST_FROM_ONE_SLOT);
+                int count = Math.min(MOST_APPS, Math.min(share - apps[to], apps[from] - left));
+                plan.add(new Transfer(from, to, count, share));
+                apps[from] -= count;
+                if (apps[from] > left) {
+                    givers.add(from);
+                }
+            }
+        }
+        return plan;
+    }
+
+    /** Begins the moves. Empty if the slots have changed so that none is wanted. */
+    Optional<Settlement.Work> begin(CatalogDraft draft) {
+        Dealer dealer = draft.dealer();
+        draft.need(List.of(Range.ofSlot(from)));
+        draft.need(draft.stored().head().unsettledRanges());
+        long leaving = draft.stored().unsettled().stream()
+                .filter(row -> row instanceof AppRow app && app.slot() == from && app.status() != AppRow.Status.MOVED)
+                .count();
+        long count = Math.min(apps, Math.min(share - dealer.appsIn(to), dealer.appsIn(from) - leaving - share));
+        if (count <= 0 || !dealer.suits(from, SlotClass.PLAIN) || !dealer.suits(to, SlotClass.PLAIN)) {
+            return Optional.empty();
+        }
+        List<AppRow> candidates = draft.stored().rowsIn(Range.ofSlot(from))
+                .filter(row -> row instanceof AppRow app && !app.isGone() && !app.isUnsettled() && !app.isBeingCreated())
+                .filter(row -> draft.changed().named(row.name()).isEmpty())
+                .map(AppRow.class::cast)
+                .limit(2 * MOST_FROM_ONE_SLOT)
+                .toList();
+        draft.need(candidates.stream().limit(count).map(AppRow::name));
+        List<AppRow> chosen = candidates.stream().filter(app -> draft.hostsOf(app.name()).size() <= MOST_HOSTNAMES).limit(count).toList();
+        chosen.forEach(app -> AppSteps.beginMove(draft, app, dealer.take(to)));
+        return Optional.of(Settlement.workOf(draft, List.of(), chosen.stream().map(AppRow::ref).toList()));
+    }
+}

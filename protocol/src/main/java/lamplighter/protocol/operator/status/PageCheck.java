@@ -1,0 +1,41 @@
+package lamplighter.protocol.operator.status;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.state.catalog.Catalog;
+import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
+
+/**
+ * Looks for the damage that a new edge would meet, without reading a large catalog. It reads the buffer, a few leaves at random, and
+ * every leaf that a listing does not show as it was written.
+ */
+final class PageCheck {
+    private static final int SAMPLED = 8;
+
+    private PageCheck() {}
+
+    static CompletableFuture<Catalog> run(Session session) {
+        var listed = Futures.list(session.context(), PageRef.NAME_LEAVES);
+        return session.catalogs().head().thenCompose(catalog -> listed.thenCompose(listing -> {
+            var tags = new HashMap<String, ETag>();
+            listing.entries().forEach(entry -> tags.put(entry.key(), entry.tag()));
+            return session.catalogs().load(catalog, head -> {
+                var pages = new ArrayList<>(head.pagesOf(Range.NAMES));
+                Collections.shuffle(pages, session.context().random());
+                return IntStream.range(0, pages.size())
+                        .filter(i -> {
+                            ETag tag = tags.get(pages.get(i).key());
+                            return i < SAMPLED || tag == null || !pages.get(i).isStoredAs(tag);
+                        })
+                        .mapToObj(pages::get);
+            }, catalog);
+        }));
+    }
+}
