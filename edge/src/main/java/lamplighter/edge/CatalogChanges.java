@@ -1,7 +1,5 @@
 package lamplighter.edge;
 
-import lamplighter.protocol.operator.apps.SlotSplit;
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -12,6 +10,7 @@ import lamplighter.node.operations.Operator;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.apps.SlotSplit;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
@@ -35,7 +34,7 @@ final class CatalogChanges implements Changes {
 
     void startUpkeep() {
         context.scheduler().execute(new CatalogMaintenance(context, follower, changes)::start);
-context.scheduler().execute(new SlotSplit(context, follower, changes)::start);
+        context.scheduler().execute(new SlotSplit(context, follower, changes)::start);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package lamplighter.edge;
 
-import lamplighter.protocol.state.catalog.SlotCounts;
-
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import lamplighter.edge.admin.Fleet;
@@ -12,6 +10,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Mapping;
+import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,8 @@ record FleetView(ControlPlane control) implements Fleet {
         return view == null ? SlotCounts.NONE : view.head().counts();
     }
 
-    @Override public Iterable<HostRow> rows() {
+    @Override
+    public Iterable<HostRow> rows() {
         Catalog view = control.catalog().view();
         return view == null ? List.of() : () -> view.hosts().iterator();
     }

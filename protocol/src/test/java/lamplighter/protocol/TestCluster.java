@@ -1,7 +1,5 @@
 package lamplighter.protocol;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,7 +42,7 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.HostRow;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Profile;
@@ -84,9 +82,11 @@ public final class TestCluster {
     /** A hostname as one version of the catalog had it. */
     public record Routed(String hostname, AppRow app, long catalog) {}
 
-    public TestCluster(long seed, int slotLimit) { this(seed, slotLimit, CatalogHead.USUAL_PAGE_SIZE); }
+    public TestCluster(long seed, int slotLimit) {
+        this(seed, slotLimit, CatalogHead.USUAL_PAGE_SIZE);
+    }
 
-public TestCluster(long seed, int slotLimit, int pageSize) {
+    public TestCluster(long seed, int slotLimit, int pageSize) {
         this(new TestWorld(seed), UnaryOperator.identity());
         world.await(Init.run(context, slotLimit, pageSize));
     }

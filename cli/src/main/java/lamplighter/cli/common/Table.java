@@ -1,13 +1,11 @@
 package lamplighter.cli.common;
 
-import java.util.function.BiConsumer;
-
 import java.io.PrintWriter;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of text in columns as wide as their widest cells. */

@@ -1,7 +1,5 @@
 package lamplighter.cli.fleet;
 
-import lamplighter.protocol.operator.status.BoxList;
-
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -10,8 +8,8 @@ import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.FleetJson;
 import lamplighter.protocol.kernel.Quantities;
+import lamplighter.protocol.operator.status.BoxList;
 import lamplighter.protocol.operator.status.BoxReport;
-import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.cluster.Profile;

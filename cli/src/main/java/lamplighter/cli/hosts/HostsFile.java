@@ -1,50 +1,37 @@
 package lamplighter.cli.hosts;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.function.IntFunction;
-
-import java.util.stream.IntStream;
-
-import com.google.common.primitives.Ints;
-
-import com.google.common.collect.Lists;
-
-import java.io.BufferedReader;
-
-import java.util.HexFormat;
-
-import lamplighter.protocol.kernel.packed.Unpacker;
-
-import lamplighter.protocol.kernel.packed.Packer;
-
-import lamplighter.protocol.kernel.packed.PackedList;
-
-import lamplighter.protocol.kernel.packed.HashIndex;
-
 import static lamplighter.cli.hosts.Layout.cell;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import lamplighter.protocol.kernel.packed.HashIndex;
+import lamplighter.protocol.kernel.packed.PackedList;
+import lamplighter.protocol.kernel.packed.Packer;
+import lamplighter.protocol.kernel.packed.Unpacker;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.AppName;
 import lamplighter.protocol.state.catalog.Hostname;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file for {@code hosts import}, checked whole: one hostname a line, or a table with the columns {@code hostname} and
@@ -79,7 +66,6 @@ final class HostsFile {
     private final int appColumn;
     private final int idColumn;
 
-    
     /** Where each hostname is among the lines. It is made only when needed, since it is a third as large as they are. */
     private @Nullable HashIndex<String> index;
 
@@ -93,7 +79,10 @@ final class HostsFile {
             AppId id = assignment.id();
             out.number(number);
             out.name(assignment.hostname());
-            out.name(assignment.hostname().equals(assignment.app()) ? "." : Objects.requireNonNullElse(assignment.app(), ""));
+            out.name(
+                    assignment.hostname().equals(assignment.app())
+                            ? "."
+                            : Objects.requireNonNullElse(assignment.app(), ""));
             byte[] idBytes = HexFormat.of().parseHex(id == null ? "" : id.text());
             out.number(idBytes.length);
             out.bytes(idBytes);
@@ -104,7 +93,12 @@ final class HostsFile {
             String hostname = in.name();
             String app = in.name();
             byte[] id = in.bytes(in.smallNumber());
-            return new Line(number, new Assignment(hostname, app.isEmpty() ? null : app.equals(".") ? hostname : app, id.length == 0 ? null : new AppId(HexFormat.of().formatHex(id))));
+            return new Line(
+                    number,
+                    new Assignment(
+                            hostname,
+                            app.isEmpty() ? null : app.equals(".") ? hostname : app,
+                            id.length == 0 ? null : new AppId(HexFormat.of().formatHex(id))));
         }
     }
 
@@ -155,7 +149,9 @@ final class HostsFile {
         return hostnames.isEmpty()
                 ? rows
                 : Lists.transform(
-                        Ints.asList(IntStream.range(0, rows.size()).filter(i -> !hostnames.contains(rows.get(i).hostname())).toArray()),
+                        Ints.asList(IntStream.range(0, rows.size())
+                                .filter(i -> !hostnames.contains(rows.get(i).hostname()))
+                                .toArray()),
                         rows::get);
     }
 
@@ -177,9 +173,14 @@ final class HostsFile {
         var spellings = new HashIndex<>(folded);
         for (int i = 0; appColumn >= 0 && i < assignments.size(); i++) {
             String app = assignments.get(i).app();
-            String first = app == null ? null : assignments.get(spellings.putIfAbsent(app.toLowerCase(Locale.ROOT), i)).app();
+            String first = app == null
+                    ? null
+                    : assignments
+                            .get(spellings.putIfAbsent(app.toLowerCase(Locale.ROOT), i))
+                            .app();
             if (first != null && !first.equals(app)) {
-                warnings.add("line %d: %s and %s are two apps, since case matters in an app's name".formatted(lines.get(i).number(), first, app));
+                warnings.add("line %d: %s and %s are two apps, since case matters in an app's name"
+                        .formatted(lines.get(i).number(), first, app));
                 break;
             }
         }
@@ -205,7 +206,8 @@ final class HostsFile {
         if (lines.size() > MOST_ROWS) {
             throw new IllegalArgumentException("the file has over 20 million hostnames; split it");
         } else if (problems.size() > MOST_PROBLEMS) {
-            throw new IllegalArgumentException("the file has over a million bad lines, the first at " + problems.getFirst());
+            throw new IllegalArgumentException(
+                    "the file has over a million bad lines, the first at " + problems.getFirst());
         }
     }
 
@@ -236,7 +238,8 @@ final class HostsFile {
     private int readRows(String text, int from, LineNumbers numbers, boolean isLast) {
         int offset = readToBadQuote(text, from, numbers);
         while (offset < text.length() && (isLast || text.length() - offset > PART / 2)) {
-            problems.add(new Problem(numbers.at(offset), "a quote is not closed, or text follows a closing quote", false));
+            problems.add(
+                    new Problem(numbers.at(offset), "a quote is not closed, or text follows a closing quote", false));
             offset = readToBadQuote(text, numbers.startAfter(offset), numbers);
         }
         return offset;
@@ -323,11 +326,13 @@ final class HostsFile {
 
     /** A remark is free text, so its quotes must not reach the parser. */
     private String withoutQuotedRemarks(String body) {
-        return body.indexOf('#') < 0 ? body : MARKED_LINE.matcher(body).replaceAll(line -> {
-            String text = line.group();
-            boolean mayBeRow = !layout.split(text).isEmpty() || isNumbered(text.strip());
-            return mayBeRow ? Matcher.quoteReplacement(text) : "#";
-        });
+        return body.indexOf('#') < 0
+                ? body
+                : MARKED_LINE.matcher(body).replaceAll(line -> {
+                    String text = line.group();
+                    boolean mayBeRow = !layout.split(text).isEmpty() || isNumbered(text.strip());
+                    return mayBeRow ? Matcher.quoteReplacement(text) : "#";
+                });
     }
 
     /** Two stray quotes, such as ditto marks, make one cell of all that lies between them. */
@@ -382,7 +387,8 @@ final class HostsFile {
         if (!earlier.appOrDefault().equals(assignment.appOrDefault())) {
             disputed.add(assignment.hostname());
             throw new IllegalArgumentException("%s is given to app %s here, but to app %s on line %d"
-                    .formatted(assignment.hostname(), assignment.appOrDefault(), earlier.appOrDefault(), first.number()));
+                    .formatted(
+                            assignment.hostname(), assignment.appOrDefault(), earlier.appOrDefault(), first.number()));
         } else if (!Objects.equals(earlier.id(), assignment.id())) {
             disputed.add(assignment.hostname());
             throw new IllegalArgumentException(

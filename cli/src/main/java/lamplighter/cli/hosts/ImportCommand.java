@@ -1,15 +1,12 @@
 package lamplighter.cli.hosts;
 
-import java.io.InputStreamReader;
-
-import com.google.common.io.CountingInputStream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.CountingInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -35,8 +32,6 @@ import picocli.CommandLine.Parameters;
         },
         footer = "%nExample:%n  lamplighter hosts import customers.csv --dry-run")
 final class ImportCommand extends AddingCommand {
-
-    
 
     @Parameters(paramLabel = "FILE", description = "UTF-8 text, or - for standard input.")
     private String file;

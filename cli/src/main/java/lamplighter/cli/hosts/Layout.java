@@ -1,7 +1,6 @@
 package lamplighter.cli.hosts;
 
 import com.google.common.base.CharMatcher;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -1,13 +1,11 @@
 package lamplighter.cli.hosts;
 
-import lamplighter.protocol.operator.status.Listing;
-
 import java.io.IOException;
 import java.util.List;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.status.RowList;
+import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.state.catalog.AppRow;
 import picocli.CommandLine.Command;
 
@@ -18,8 +16,7 @@ import picocli.CommandLine.Command;
 final class ListAppsCommand extends ReportingCommand {
     @Override
     protected int run() throws IOException {
-        List<AppRow> apps =
-                await(Listing::apps);
+        List<AppRow> apps = await(Listing::apps);
         if (wantsJson()) {
             printJsonList("apps", apps.stream().map(AppJson::listed));
         } else {

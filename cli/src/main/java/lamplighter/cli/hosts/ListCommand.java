@@ -32,7 +32,10 @@ final class ListCommand extends ReportingCommand {
         if (dark && box != null) {
             throw wrongUsage("a dark hostname has no box, so give --dark or --box, not both");
         }
-        Listing listing = await(context -> Listing.read(context, entry -> dark ? entry.whyDark() != null : box == null || box.equals(boxOf(entry)), progress()));
+        Listing listing = await(context -> Listing.read(
+                context,
+                entry -> dark ? entry.whyDark() != null : box == null || box.equals(boxOf(entry)),
+                progress()));
         if (box != null
                 && listing.boxes().stream().noneMatch(report -> report.name().equals(box))) {
             err().println("No box named " + box + " is running; see 'lamplighter boxes'.");
@@ -41,11 +44,15 @@ final class ListCommand extends ReportingCommand {
         if (wantsJson()) {
             printJsonList("hostnames", entries.stream().map(ListCommand::json));
         } else {
-            new Table().row("HOSTNAME", "APP", "BOX").print(out(), entries, (table, entry) -> table.row(
-                    entry.row().name(),
-                    entry.row().app(),
-                    entry.whyDark() != null ? "dark: " + entry.whyDark() : boxOf(entry)));
-            
+            new Table()
+                    .row("HOSTNAME", "APP", "BOX")
+                    .print(
+                            out(),
+                            entries,
+                            (table, entry) -> table.row(
+                                    entry.row().name(),
+                                    entry.row().app(),
+                                    entry.whyDark() != null ? "dark: " + entry.whyDark() : boxOf(entry)));
         }
         return 0;
     }

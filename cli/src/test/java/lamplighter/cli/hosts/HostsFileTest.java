@@ -1,13 +1,10 @@
 package lamplighter.cli.hosts;
 
-import java.io.UncheckedIOException;
-
-import java.io.IOException;
-
-import java.io.Reader;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.util.List;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.state.catalog.AppName;

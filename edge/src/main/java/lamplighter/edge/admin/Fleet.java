@@ -1,7 +1,5 @@
 package lamplighter.edge.admin;
 
-import lamplighter.protocol.state.catalog.SlotCounts;
-
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.routing.Decision;
@@ -9,6 +7,7 @@ import lamplighter.protocol.routing.Router.Holder;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Mapping;
+import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ public interface Fleet {
 
     SlotCounts counts();
 
-/** Every granted hostname. A million take some tenths of a second. */
+    /** Every granted hostname. A million take some tenths of a second. */
     Iterable<HostRow> rows();
 
     /** The apps that have lately moved to another slot. */

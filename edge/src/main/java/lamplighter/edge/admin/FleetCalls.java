@@ -1,41 +1,30 @@
 package lamplighter.edge.admin;
 
-import lamplighter.protocol.state.roster.Member;
-
-import lamplighter.protocol.operator.status.BoxList;
-
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import lamplighter.edge.admin.Calls.Operation;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Scope;
 import lamplighter.node.operations.AppJson;
 import lamplighter.node.operations.ClusterJson;
 import lamplighter.node.operations.FleetJson;
-import lamplighter.node.operations.Operator;
 import lamplighter.node.operations.SettingsEdit;
-import lamplighter.protocol.operator.OperatorException;
-import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.DrainTarget;
 import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.protocol.operator.status.BoxList;
 import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.operator.status.Traffic;
 import lamplighter.protocol.routing.Router.Holder;
 import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.roster.Member;
 import org.jspecify.annotations.Nullable;
 
 /** The commands for boxes and for the whole fleet, as HTTP calls. */
 final class FleetCalls {
     private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(5);
-
-    
 
     private static final String TARGET = "{\"boxes\": [NAME]} or {\"pool\": NAME}";
 
@@ -43,21 +32,23 @@ final class FleetCalls {
             @Nullable List<@Nullable String> boxes,
             @Nullable String pool) {}
 
-    private final Survey<Status> status = new Survey<>(
-            operator -> Status.read(operator.context(), operator.progress()));
+    private final Survey<Status> status =
+            new Survey<>(operator -> Status.read(operator.context(), operator.progress()));
     private final Fleet fleet;
     private final Survey<Traffic> traffic =
             new Survey<>(operator -> Traffic.read(operator.context(), operator.progress()));
 
     FleetCalls(Fleet fleet) {
-this.fleet = fleet; }
+        this.fleet = fleet;
+    }
 
     void addTo(AdminServer server, Calls calls) {
         server.get("/v1/fleet", calls.read(_ -> operator -> status.ask(operator).thenApply(FleetJson::status)))
                 .get(
                         "/v1/boxes",
                         calls.read(_ -> operator -> traffic.ask(operator)
-                                .thenApply(read -> FleetJson.boxes(read.boxes(), BoxList.hostnamesByBox(fleet.counts(), this::serverOf)))))
+                                .thenApply(read -> FleetJson.boxes(
+                                        read.boxes(), BoxList.hostnamesByBox(fleet.counts(), this::serverOf)))))
                 .get("/v1/top", calls.read(this::top))
                 .get(
                         "/v1/cluster",
@@ -120,6 +111,7 @@ this.fleet = fleet; }
     }
 
     private @Nullable Member serverOf(int slot) {
-Holder holder = fleet.holder(slot);
-return holder == null ? null : holder.member(); }
+        Holder holder = fleet.holder(slot);
+        return holder == null ? null : holder.member();
+    }
 }

@@ -1,21 +1,17 @@
 package lamplighter.edge.admin;
 
-import java.util.stream.IntStream;
-
-import java.util.Iterator;
-
-import lamplighter.protocol.state.catalog.SlotCounts;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import lamplighter.protocol.routing.Router.Holder;
 import lamplighter.protocol.state.catalog.HostRow;
+import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
@@ -62,14 +58,19 @@ record Overview(
     static Overview of(EdgeProfile edge, Fleet fleet, SlotWatch watch, long now) {
         Roster roster = fleet.roster();
         SlotCounts counts = fleet.counts();
-        List<Integer> darkSlots = IntStream.range(0, counts.slots()).filter(slot -> counts.hostnamesIn(slot) > 0 && watch.holder(slot) == null).boxed()
-                .sorted(Comparator.comparing((Integer slot) -> watch.darkFor(slot, now)).reversed()).toList();
+        List<Integer> darkSlots = IntStream.range(0, counts.slots())
+                .filter(slot -> counts.hostnamesIn(slot) > 0 && watch.holder(slot) == null)
+                .boxed()
+                .sorted(Comparator.comparing((Integer slot) -> watch.darkFor(slot, now))
+                        .reversed())
+                .toList();
         return new Overview(
                 edge.name(),
                 edge.pool(),
                 roster.epoch(),
                 fleet.trouble(),
-                Math.toIntExact(counts.hostnames()), darkSlots.stream().mapToInt(counts::hostnamesIn).sum(),
+                Math.toIntExact(counts.hostnames()),
+                darkSlots.stream().mapToInt(counts::hostnamesIn).sum(),
                 boxes(roster, fleet, watch, counts),
                 dark(fleet, watch, counts, darkSlots, now),
                 roster.departures().reversed().stream()
@@ -106,7 +107,8 @@ record Overview(
             wanted.put(slots.get(i), Math.min(left, counts.hostnamesIn(slots.get(i))));
             left -= counts.hostnamesIn(slots.get(i));
         }
-        List<Dark> dark = new ArrayList<>(); for (HostRow row : examples(fleet, wanted)) {
+        List<Dark> dark = new ArrayList<>();
+        for (HostRow row : examples(fleet, wanted)) {
             if (Lookup.of(fleet, row.name()).fields().get("refused") instanceof String reason) {
                 dark.add(new Dark(
                         row.name(), reason, watch.darkFor(row.slot(), now).toSeconds()));
@@ -117,12 +119,18 @@ record Overview(
     }
 
     private static List<Move> moves(Fleet fleet, SlotWatch watch, SlotCounts counts, long now) {
-        var moves = watch.moves().stream().filter(move -> counts.hostnamesIn(move.slot()) > 0).limit(LISTED).toList();
+        var moves = watch.moves().stream()
+                .filter(move -> counts.hostnamesIn(move.slot()) > 0)
+                .limit(LISTED)
+                .toList();
         var wanted = new HashMap<Integer, Integer>();
         moves.forEach(move -> wanted.put(move.slot(), 1));
         var names = new HashMap<Integer, String>();
         examples(fleet, wanted).forEach(row -> names.put(row.slot(), row.name()));
-        return moves.stream().map(move -> new Move(names.getOrDefault(move.slot(), ""), counts.hostnamesIn(move.slot()) - 1,
+        return moves.stream()
+                .map(move -> new Move(
+                        names.getOrDefault(move.slot(), ""),
+                        counts.hostnamesIn(move.slot()) - 1,
                         move.from(),
                         move.to(),
                         move.generation(),

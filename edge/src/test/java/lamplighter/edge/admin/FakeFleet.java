@@ -1,7 +1,5 @@
 package lamplighter.edge.admin;
 
-import lamplighter.protocol.state.catalog.SlotCounts;
-
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +19,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.catalog.Mapping;
+import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Settings;
@@ -142,7 +141,8 @@ final class FakeFleet implements Fleet {
         return tally.counts();
     }
 
-    @Override public Iterable<HostRow> rows() {
+    @Override
+    public Iterable<HostRow> rows() {
         return catalog.values();
     }
 }

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -15,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -28,6 +25,7 @@ import lamplighter.protocol.state.catalog.CatalogDamage;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
@@ -52,10 +50,10 @@ public final class Session {
     private @Nullable Roster firstRoster;
 
     public Session(Context outer) {
-this(outer, CatalogReader.Known.NONE);
-}
+        this(outer, CatalogReader.Known.NONE);
+    }
 
-public Session(Context outer, CatalogReader.Known pages) {
+    public Session(Context outer, CatalogReader.Known pages) {
         deadline = new CommandDeadline(outer, this::fail);
         context = new Budget(deadline.context(), () -> rosters().roster().timings(), () -> true)
                 .as(Priority.HOUSEKEEPING);
@@ -67,11 +65,13 @@ public Session(Context outer, CatalogReader.Known pages) {
 
     /** Runs the work in a session of its own, and leaves nothing running afterwards. */
     public static <T> CompletableFuture<T> once(Context outer, Function<Session, CompletableFuture<T>> work) {
-        return new Session(outer).runLast(work); }
+        return new Session(outer).runLast(work);
+    }
 
     /** Runs the work, and then ends the session. */
     public <T> CompletableFuture<T> runLast(Function<Session, CompletableFuture<T>> work) {
-        return run(work).whenComplete((_, _) -> deadline.end()); }
+        return run(work).whenComplete((_, _) -> deadline.end());
+    }
 
     /** A failure ends the session, since what it has read can no longer be trusted. */
     public <T> CompletableFuture<T> run(Function<Session, CompletableFuture<T>> work) {
@@ -188,7 +188,8 @@ public Session(Context outer, CatalogReader.Known pages) {
     }
 
     /** The catalog with these ranges. The roster is read beside it, and its objection comes first. */
-    public CompletableFuture<Catalog> catalog(Collection<Range> ranges) { var catalog = catalogs.read(ranges);
+    public CompletableFuture<Catalog> catalog(Collection<Range> ranges) {
+        var catalog = catalogs.read(ranges);
         return roster().thenCompose(_ -> catalog);
     }
 

@@ -8,7 +8,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogFollower;
-import lamplighter.protocol.state.catalog.CatalogView;
+import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.link.Refusal;
@@ -112,7 +112,7 @@ public final class Router implements Routing {
         // Before the view is taken, which is then at least this new.
         long recoveredUpTo = catalog.recoveredUpTo();
         boolean isRead = catalog.hasRead(read);
-        CatalogView view = catalog.view();
+        Catalog view = catalog.view();
         if (damage() != null) {
             return new Decision.Refuse(Refusal.DAMAGED);
         } else if (view == null || !publisher.isPublished()) {
@@ -140,13 +140,13 @@ public final class Router implements Routing {
             return new Decision.Hold(Refusal.STALE_CATALOG);
         } else if (wanted) {
             route.session().silence.forwarded();
-        } else if (view.version() < route.catalog()) {
+        } else if (view.head().version() < route.catalog()) {
             // Only the box knows whether the fence is this app's, and a lookup does not pass its gate.
             return isRead ? new Decision.Hold(Refusal.STALE_CATALOG) : awaitRead(read);
         }
         long generation = app.generation(route.generation(), route.claims());
         return new Decision.Forward(
-                new Route(hostname, app.ref(), app.slot(), route.generation(), generation, view.version()),
+                new Route(hostname, app.ref(), app.slot(), route.generation(), generation, view.head().version()),
                 route.session().member);
     }
 

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 
@@ -43,7 +41,7 @@ import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.HostRow;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.cluster.WitnessTerm;

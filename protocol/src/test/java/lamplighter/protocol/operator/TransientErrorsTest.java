@@ -39,7 +39,8 @@ class TransientErrorsTest {
 
         assertThat(survives(context -> Status.read(context, Progress.NONE)).allServed())
                 .isTrue();
-        assertThat(survives(context -> Listing.read(context, _ -> true, Progress.NONE)).hostnames())
+        assertThat(survives(context -> Listing.read(context, _ -> true, Progress.NONE))
+                        .hostnames())
                 .hasSize(600);
         assertThat(survives(context -> AppReport.ofHostname(context, APP)).hosts())
                 .hasSize(1);

@@ -1,7 +1,5 @@
 package lamplighter.protocol.agent.slots;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -10,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogReader;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 
 /** Reads the catalog's pages of a box's own slots, which no request waits for. Slots that ask together share a read, and no page is kept. */
 final class SlotCatalog {
@@ -39,7 +37,7 @@ final class SlotCatalog {
         }
         reading = true;
         List<Integer> slots = waiting.keySet().stream().limit(SLOTS_AT_ONCE).toList();
-var answers = slots.stream().map(waiting::remove).toList();
+        var answers = slots.stream().map(waiting::remove).toList();
         var _ = reader.read(slots.stream().map(Range::ofSlot).toList()).whenComplete((catalog, _) -> {
             answers.forEach(answer -> answer.complete(Optional.ofNullable(catalog)));
             reading = false;

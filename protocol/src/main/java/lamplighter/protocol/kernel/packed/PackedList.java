@@ -62,7 +62,8 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
             if (chunks.size() == MOST_CHUNKS) {
                 throw new IllegalStateException("this takes over 4 GiB; split it into parts");
             }
-            chunks.add(ByteBuffer.allocate(Math.max(packer.size(), Math.min(CHUNK, 2 * chunks.getLast().capacity()))));
+            chunks.add(ByteBuffer.allocate(
+                    Math.max(packer.size(), Math.min(CHUNK, 2 * chunks.getLast().capacity()))));
         }
         int address = ((chunks.size() - 1) << OFFSET_BITS) | chunks.getLast().position();
         chunks.getLast().put(packer.toBytes());

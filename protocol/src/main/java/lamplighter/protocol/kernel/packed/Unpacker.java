@@ -49,7 +49,8 @@ public final class Unpacker {
         int characters = 0;
         for (int i = 0; i < digits.length && digits[i] != 0; ) {
             boolean escaped = digits[i] == Packer.ESCAPE;
-            digits[characters++] = (byte) (escaped ? digits[i + 1] * BASE + digits[i + 2] : Packer.DIGITS.charAt(digits[i]));
+            digits[characters++] =
+                    (byte) (escaped ? digits[i + 1] * BASE + digits[i + 2] : Packer.DIGITS.charAt(digits[i]));
             i += escaped ? 3 : 1;
         }
         return new String(digits, 0, characters, ISO_8859_1);

@@ -1,16 +1,13 @@
 package lamplighter.protocol.operator.apps;
 
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.operator.OperatorException;
@@ -23,7 +20,6 @@ import lamplighter.protocol.operator.status.Traffic;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.roster.SlotClass;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +138,8 @@ public final class AppMove {
     }
 
     private CompletableFuture<Boolean> isAlone(int slot) {
-        return session.catalog(List.of()).thenApply(catalog -> catalog.head().counts().appsIn(slot) <= 1);
+        return session.catalog(List.of())
+                .thenApply(catalog -> catalog.head().counts().appsIn(slot) <= 1);
     }
 
     private static CompletableFuture<String> quietest(

@@ -1,12 +1,9 @@
 package lamplighter.protocol.operator.apps;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
@@ -14,7 +11,7 @@ import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;

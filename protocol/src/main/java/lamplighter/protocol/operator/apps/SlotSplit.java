@@ -52,14 +52,20 @@ public final class SlotSplit {
 
     private void look() {
         Catalog catalog = follower.view();
-        if (catalog == null || !(catalog.head().splitting() || isCrowded(catalog.head())) || hasRoundUnderWay(catalog)) {
+        if (catalog == null
+                || !(catalog.head().splitting() || isCrowded(catalog.head()))
+                || hasRoundUnderWay(catalog)) {
             start();
             return;
         }
-        var _ = Session.once(context, session -> session.catalog(List.of()).thenCompose(read -> step(session, read.head())))
+        var _ = Session.once(
+                        context, session -> session.catalog(List.of()).thenCompose(read -> step(session, read.head())))
                 .whenComplete((advanced, failure) -> {
                     if (failure != null) {
-                        context.report(Event.UPKEEP_FAILED, "could not split slots: " + Futures.cause(failure).getMessage());
+                        context.report(
+                                Event.UPKEEP_FAILED,
+                                "could not split slots: "
+                                        + Futures.cause(failure).getMessage());
                     }
                     context.after(failure == null && advanced ? BETWEEN_LOOKS : WHILE_HINDERED, this::look);
                 });
@@ -68,7 +74,9 @@ public final class SlotSplit {
     /** More slots than the default make a lost site dark for longer, so only an operator goes beyond it. */
     private static boolean isCrowded(CatalogHead head) {
         long room = (long) CROWDED * head.slotLimit();
-        return head.slotLimit() < CatalogHead.DEFAULT_SLOTS && head.apps() > room && head.counts().apps() > room;
+        return head.slotLimit() < CatalogHead.DEFAULT_SLOTS
+                && head.apps() > room
+                && head.counts().apps() > room;
     }
 
     private static boolean hasRoundUnderWay(Catalog catalog) {
@@ -83,15 +91,24 @@ public final class SlotSplit {
         } else if (head.splitting()) {
             return round(session, head, Transfer.plan(head, roster, context.random()));
         }
-        int most = new Deadlines(roster.timings(), roster.slots()).mostSlots(Math.min(2 * head.slotLimit(), CatalogHead.DEFAULT_SLOTS));
+        int most = new Deadlines(roster.timings(), roster.slots())
+                .mostSlots(Math.min(2 * head.slotLimit(), CatalogHead.DEFAULT_SLOTS));
         return most > head.slotLimit() ? changes.raiseSlotLimit(most).thenApply(_ -> true) : completedFuture(false);
     }
 
     private CompletableFuture<Boolean> round(Session session, CatalogHead head, List<Transfer> plan) {
         var moved = new ArrayList<Integer>();
         return new Slots(session, Progress.NONE)
-                .openAhead(plan.stream().mapToInt(transfer -> transfer.to() + 1).max().orElse(0), head.slotLimit())
-                .thenCompose(_ -> Fanout.each(plan, plan.size(), transfer -> make(session, transfer).thenAccept(count -> count.ifPresent(moved::add))))
+                .openAhead(
+                        plan.stream()
+                                .mapToInt(transfer -> transfer.to() + 1)
+                                .max()
+                                .orElse(0),
+                        head.slotLimit())
+                .thenCompose(_ -> Fanout.each(
+                        plan,
+                        plan.size(),
+                        transfer -> make(session, transfer).thenAccept(count -> count.ifPresent(moved::add))))
                 .thenCompose(_ -> {
                     boolean advanced = moved.stream().anyMatch(count -> count > 0);
                     return advanced || moved.size() < plan.size()

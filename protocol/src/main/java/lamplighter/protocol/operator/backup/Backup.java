@@ -1,9 +1,5 @@
 package lamplighter.protocol.operator.backup;
 
-import java.util.stream.Gatherers;
-
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
@@ -11,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Fanout;
@@ -31,7 +27,7 @@ import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 
 /**
  * Copies a running fleet, and only reads its bucket. The copy has every commit and change that was confirmed before it began.
@@ -46,7 +42,7 @@ public final class Backup {
 
     private static final int ROWS_IN_A_FILE = 50_000;
 
-private final Session session;
+    private final Session session;
     private final Slots slots;
     private final BackupWriter writer;
     private final Progress progress;
@@ -85,7 +81,9 @@ private final Session session;
                                         OperatorException.Kind.UNAVAILABLE,
                                         "the bucket was recovered or restored meanwhile; make a new backup");
                             }
-                            last.rowsIn(Range.SLOTS).gather(Gatherers.windowFixed(ROWS_IN_A_FILE)).forEach(writer::rows);
+                            last.rowsIn(Range.SLOTS)
+                                    .gather(Gatherers.windowFixed(ROWS_IN_A_FILE))
+                                    .forEach(writer::rows);
                             return writer.finish(new Manifest.Fleet(
                                     began,
                                     roster.longestRide().isPositive()

@@ -1,13 +1,11 @@
 package lamplighter.protocol.operator.fleet;
 
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Session;

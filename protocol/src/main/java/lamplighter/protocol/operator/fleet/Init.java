@@ -1,14 +1,12 @@
 package lamplighter.protocol.operator.fleet;
 
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -39,18 +37,20 @@ public final class Init {
 
     private final int pageSize;
 
-private Init(Session session, int pageSize) {
-this.pageSize = pageSize;
+    private Init(Session session, int pageSize) {
+        this.pageSize = pageSize;
         this.session = session;
         this.context = session.context();
     }
 
     public static CompletableFuture<Result> run(Context context, int slotLimit) {
-        return run(context, slotLimit, CatalogHead.USUAL_PAGE_SIZE); }
+        return run(context, slotLimit, CatalogHead.USUAL_PAGE_SIZE);
+    }
 
     /** @param pageSize the catalog's. Tests use small ones, so that a few apps make pages split. */
     public static CompletableFuture<Result> run(Context context, int slotLimit, int pageSize) {
-        return Session.once(context, session -> new Init(session, pageSize).run(slotLimit)); }
+        return Session.once(context, session -> new Init(session, pageSize).run(slotLimit));
+    }
 
     private CompletableFuture<Result> run(int slotLimit) {
         return Futures.get(context, Cluster.KEY, null)
@@ -95,7 +95,8 @@ this.pageSize = pageSize;
     private CompletableFuture<Boolean> create(int slotLimit, StoreTime now) {
         var roster = RosterHead.fresh(
                 context.uniqueId(), context.uniqueId(), now, Change.restarting(0, Settings.DEFAULT, 0, Set.of()));
-        return createOrRead(CatalogHead.KEY, CatalogHead.empty(slotLimit, pageSize, context.uniqueId()), CatalogHead.class)
+        return createOrRead(
+                        CatalogHead.KEY, CatalogHead.empty(slotLimit, pageSize, context.uniqueId()), CatalogHead.class)
                 .thenCompose(catalog -> catalog.apps() == 0
                         ? createOrRead(RosterHead.KEY, roster, RosterHead.class)
                                 .thenCompose(head -> Futures.write(

@@ -1,29 +1,20 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.Range;
-
-import lamplighter.protocol.kernel.packed.HashIndex;
-
-import java.util.function.ObjIntConsumer;
-
-import java.util.LinkedHashSet;
-
-import java.util.Set;
+import lamplighter.protocol.operator.Progress;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.packed.HashIndex;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -32,6 +23,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +76,8 @@ final class Addition {
         if (firstRead.note(draft)) {
             first = draft.stored();
         }
-        Function<String, List<Row>> atFirst = draft.stored().equals(first) ? draft::storedRows : requireNonNull(first)::named;
+        Function<String, List<Row>> atFirst =
+                draft.stored().equals(first) ? draft::storedRows : requireNonNull(first)::named;
         var unsettled = new LinkedHashSet<String>();
         var due = new BitSet();
         due.set(0, assignments.size());
@@ -121,7 +114,8 @@ final class Addition {
         each(due, "Adding", (one, index) -> {
             String app = one.appOrDefault();
             if (draft.app(app) == null) {
-                draft.createApp(app, Objects.requireNonNullElseGet(ids.of(app), () -> AppId.random(context)), Constraint.NONE);
+                draft.createApp(
+                        app, Objects.requireNonNullElseGet(ids.of(app), () -> AppId.random(context)), Constraint.NONE);
             }
             if (Hostname.isWildcard(one.hostname())) {
                 wildcards.set(index);
@@ -165,8 +159,10 @@ final class Addition {
         private final CatalogDraft draft;
         private final AppChoice apps;
         private final BitSet due;
-        private final HashIndex<String> byHostname = new HashIndex<>(index -> assignments.get(index).hostname());
-        private final HashIndex<String> byApp = new HashIndex<>(index -> assignments.get(index).appOrDefault());
+        private final HashIndex<String> byHostname =
+                new HashIndex<>(index -> assignments.get(index).hostname());
+        private final HashIndex<String> byApp =
+                new HashIndex<>(index -> assignments.get(index).appOrDefault());
 
         /** How many more hostnames each app that is named has room for, at the index of its first assignment. */
         private final int[] room = new int[assignments.size()];
@@ -219,8 +215,10 @@ final class Addition {
                     room[index] = Math.max(0, MOST_FOR_ONE_APP - draft.stored().leastNamesIn(Range.ofName(name)));
                 }
                 if (room[firstOfApp]-- == 0) {
-                    throw new OperatorException(OperatorException.Kind.CONFLICT,
- "app %s has no room for over a million hostnames, and nothing was changed; use a wildcard or more apps".formatted(name));
+                    throw new OperatorException(
+                            OperatorException.Kind.CONFLICT,
+                            "app %s has no room for over a million hostnames, and nothing was changed; use a wildcard or more apps"
+                                    .formatted(name));
                 }
             }
         }

@@ -1,24 +1,17 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.Row;
-
-import lamplighter.protocol.state.catalog.Range;
-
-import lamplighter.protocol.kernel.packed.HashIndex;
-
-import java.util.function.Function;
-
-import java.util.Objects;
-
-import java.util.List;
-
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.packed.HashIndex;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.Row;
 import org.jspecify.annotations.Nullable;
 
 /** Says whether an assignment may have the app that it names. A name is only a label, and may have been another customer's (rule 16). */
@@ -50,14 +43,18 @@ final class AppChoice {
         this.adopt = adopt;
         this.atFirst = atFirst;
         this.assignments = assignments;
-        given = new Ids(assignments, new HashIndex<>(index -> assignments.get(index).appOrDefault()));
-        newApps = new HashIndex<>(index -> Objects.requireNonNull(assignments.get(index).id()));
+        given = new Ids(
+                assignments, new HashIndex<>(index -> assignments.get(index).appOrDefault()));
+        newApps = new HashIndex<>(
+                index -> Objects.requireNonNull(assignments.get(index).id()));
     }
 
     /** First for each assignment that is not yet true, in order. */
     void note(Assignment assignment, int index) {
         AppId id = assignment.id();
-        if (id != null && given.byApp().putIfAbsent(assignment.appOrDefault(), index) == index && staying(draft.app(assignment.appOrDefault())) == null) {
+        if (id != null
+                && given.byApp().putIfAbsent(assignment.appOrDefault(), index) == index
+                && staying(draft.app(assignment.appOrDefault())) == null) {
             var _ = newApps.putIfAbsent(id, index);
         }
     }
@@ -88,7 +85,7 @@ final class AppChoice {
         String name = assignment.appOrDefault();
         AppId id = assignment.id();
         AppRow app = staying(draft.app(name));
-AppRow meant = staying(AppRow.among(atFirst.apply(name)));
+        AppRow meant = staying(AppRow.among(atFirst.apply(name)));
         if (id != null && !id.equals(given.of(name))) {
             return "app %s is given two ids, %s and %s".formatted(name, given.of(name), id);
         } else if (meant != null && (app == null || !app.id().equals(meant.id()))) {
@@ -123,7 +120,7 @@ AppRow meant = staying(AppRow.among(atFirst.apply(name)));
 
     private @Nullable String objectionToId(String name, AppId id) {
         AppRow other = inUse.get(id);
-String firstApp = assignments.get(newApps.find(id)).appOrDefault();
+        String firstApp = assignments.get(newApps.find(id)).appOrDefault();
         if (!name.equals(firstApp)) {
             return "apps %s and %s are both given the id %s".formatted(firstApp, name, id);
         } else if (other == null) {

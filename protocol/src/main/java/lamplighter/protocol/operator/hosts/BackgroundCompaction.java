@@ -59,7 +59,10 @@ final class BackgroundCompaction {
                 .whenComplete((pages, failure) -> {
                     running = false;
                     if (failure != null) {
-                        context.report(Event.UPKEEP_FAILED, "could not compact the catalog: " + Futures.cause(failure).getMessage());
+                        context.report(
+                                Event.UPKEEP_FAILED,
+                                "could not compact the catalog: "
+                                        + Futures.cause(failure).getMessage());
                     } else if (pages.isPresent()) {
                         written = fresh;
                         result = new Result(committed, pages.get(), context.now());

@@ -1,22 +1,12 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.PageRef;
-
-import lamplighter.protocol.state.catalog.Range;
-
-import java.util.Optional;
-
-import java.time.Duration;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Comparator;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.operator.Session;
@@ -24,9 +14,9 @@ import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.CatalogReader;
-import lamplighter.protocol.state.catalog.PageRoom;
+import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Revision;
-import lamplighter.protocol.state.catalog.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,21 +36,27 @@ final class Batch {
     private final Raises raises;
     private final PageSweeper sweeper;
     private final BackgroundCompaction background;
-private final List<Edit<?>> edits;
+    private final List<Edit<?>> edits;
     private final boolean rehearses;
     private final Reservation reservation;
 
     private boolean inStream;
-private int losses;
+    private int losses;
     private LocalTick readAt = LocalTick.LONG_AGO;
 
-    Batch(Session session, Raises raises, PageSweeper sweeper, BackgroundCompaction background, List<Edit<?>> edits, boolean rehearses) {
+    Batch(
+            Session session,
+            Raises raises,
+            PageSweeper sweeper,
+            BackgroundCompaction background,
+            List<Edit<?>> edits,
+            boolean rehearses) {
         this.session = session;
         this.context = session.context();
         this.raises = raises;
         this.sweeper = sweeper;
         this.background = background;
-this.edits = edits;
+        this.edits = edits;
         this.rehearses = rehearses;
         reservation = new Reservation(session);
     }
@@ -81,8 +77,7 @@ this.edits = edits;
         CatalogReader reader = session.catalogs();
         var read = reader.head()
                 .thenCompose(reservation::awaitOthers)
-                .thenCompose(catalog ->
-                        reader.pages(catalog, ranges(), earlier == null ? catalog : earlier));
+                .thenCompose(catalog -> reader.pages(catalog, ranges(), earlier == null ? catalog : earlier));
         return session.roster().thenCompose(_ -> read).thenCompose(this::draft);
     }
 
@@ -92,7 +87,8 @@ this.edits = edits;
     }
 
     private List<Range> ranges() {
-return edits.stream().flatMap(edit -> edit.ranges.stream()).toList(); }
+        return edits.stream().flatMap(edit -> edit.ranges.stream()).toList();
+    }
 
     private CompletableFuture<CatalogHead> draft(Catalog base) {
         var draft = new CatalogDraft(base, session.rosters());
@@ -130,16 +126,20 @@ return edits.stream().flatMap(edit -> edit.ranges.stream()).toList(); }
         CompletableFuture<Boolean> slotsReady = openSlots(draft);
         return (compacts ? compact(base, revision) : completedFuture(Optional.of(pages)))
                 .thenCombine(slotsReady, (written, ready) -> written.filter(_ -> ready))
-                .thenCompose(written -> written.isEmpty() ? completedFuture(Optional.<CatalogHead>empty()) : write(base, revision, written.get()))
+                .thenCompose(written -> written.isEmpty()
+                        ? completedFuture(Optional.<CatalogHead>empty())
+                        : write(base, revision, written.get()))
                 .thenCompose(landed -> landed.isPresent()
                         ? completedFuture(landed.get())
                         : (isSlow ? reservation.take(rows) : Futures.done()).thenCompose(_ -> lost(base)));
     }
 
     private CompletableFuture<Optional<List<PageRef>>> compact(Catalog base, Revision revision) {
-        return mayBeCurrent(base).thenCompose(current -> current
-                ? new Compactor(session, base, this::progress, _ -> {}).run(revision.changed(), revision.version())
-                : completedFuture(Optional.empty()));
+        return mayBeCurrent(base)
+                .thenCompose(current -> current
+                        ? new Compactor(session, base, this::progress, _ -> {})
+                                .run(revision.changed(), revision.version())
+                        : completedFuture(Optional.empty()));
     }
 
     /** Completes with the head, if it landed. */

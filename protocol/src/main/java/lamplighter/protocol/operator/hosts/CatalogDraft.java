@@ -1,22 +1,11 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.SlotCounts;
-
-import lamplighter.protocol.state.catalog.ChangedRows;
-
-import lamplighter.protocol.state.catalog.Range;
-
-import java.util.BitSet;
-
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,11 +16,13 @@ import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.catalog.ChangedRows;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Revision;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.SlotClass;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class CatalogDraft {
     private static final int MOST_REMEMBERED = 1024;
 
-private final Catalog catalog;
-private final boolean hasAllNames;
+    private final Catalog catalog;
+    private final boolean hasAllNames;
     private final long version;
     private final StoreTime now;
     private final Dealer dealer;
@@ -62,15 +53,15 @@ private final boolean hasAllNames;
 
     private int slotLimit;
     private boolean splitting;
-private long apps;
-    
+    private long apps;
+
     private long mark;
 
     /** The edit must run again, on a draft that has these ranges too. */
     static final class Unloaded extends RuntimeException {
         final transient List<Range> ranges;
 
-Unloaded(List<Range> ranges) {
+        Unloaded(List<Range> ranges) {
             super(null, null, false, false);
             this.ranges = ranges;
         }
@@ -85,9 +76,9 @@ Unloaded(List<Range> ranges) {
         version = head.version() + 1;
         slotLimit = head.slotLimit();
         splitting = head.splitting();
-apps = head.apps();
+        apps = head.apps();
         counts = new SlotCounts.Tally(head.counts());
-hasAllNames = catalog.has(Range.NAMES);
+        hasAllNames = catalog.has(Range.NAMES);
         mark = head.mark();
     }
 
@@ -170,11 +161,13 @@ hasAllNames = catalog.has(Range.NAMES);
     List<HostRow> hostsOf(String app) {
         need(Stream.of(app));
         var hosts = new TreeSet<HostRow>(Row.BY_KEY);
-        Stream.concat(Stream.of(app), namesIn(aliases)).flatMap(name -> changed.named(name).stream()).forEach(row -> {
-            if (row instanceof HostRow host && host.app().equals(app)) {
-                hosts.add(host);
-            }
-        });
+        Stream.concat(Stream.of(app), namesIn(aliases))
+                .flatMap(name -> changed.named(name).stream())
+                .forEach(row -> {
+                    if (row instanceof HostRow host && host.app().equals(app)) {
+                        hosts.add(host);
+                    }
+                });
         hosts.addAll(catalog.hostsOf(app)); // The first row of a key to be added stays.
         hosts.removeIf(HostRow::isGone);
         need(hosts.stream().map(HostRow::name).flatMap(CatalogDraft::withWildcard));
@@ -214,15 +207,19 @@ hasAllNames = catalog.has(Range.NAMES);
     }
 
     /** By their numbers among the {@link #changed} names. */
-IntStream toRaise() { return toRaise.stream(); }
+    IntStream toRaise() {
+        return toRaise.stream();
+    }
 
     void setSlotLimit(int limit) {
         slotLimit = limit;
     }
 
-    void setSplitting(boolean isSplitting) { splitting = isSplitting; }
+    void setSplitting(boolean isSplitting) {
+        splitting = isSplitting;
+    }
 
-ChangedRows changed() {
+    ChangedRows changed() {
         return changed;
     }
 

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.CatalogReader;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,9 +12,8 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
-import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.roster.Roster;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Commits edits to the catalog. Those that arrive while a commit is under way share the next one, so one process
@@ -35,14 +32,15 @@ final class CatalogWriter {
     private final PageSweeper sweeper;
 
     private final BackgroundCompaction background;
-private Session session;
+    private Session session;
     private Raises raises;
     private List<Edit<?>> waiting = new ArrayList<>();
     private boolean committing;
-    
+
     private LocalTick lastAt = LocalTick.LONG_AGO;
 
-    CatalogWriter(Context context, CatalogReader.Known pages) { this(context, pages, false);
+    CatalogWriter(Context context, CatalogReader.Known pages) {
+        this(context, pages, false);
     }
 
     private CatalogWriter(Context context, CatalogReader.Known pages, boolean rehearses) {
@@ -50,12 +48,13 @@ private Session session;
         outer = context;
         sweeper = new PageSweeper(context);
         background = new BackgroundCompaction(context, pages);
-session = new Session(context, background.known());
+        session = new Session(context, background.known());
         raises = new Raises(session);
     }
 
     /** A writer that runs and checks its edits as any other does, and then writes nothing. */
-    CatalogWriter rehearsing() { return new CatalogWriter(outer, background.known(), true);
+    CatalogWriter rehearsing() {
+        return new CatalogWriter(outer, background.known(), true);
     }
 
     /**
@@ -65,7 +64,8 @@ session = new Session(context, background.known());
      * @param change may run several times; to refuse, it throws an {@link OperatorException} before changing anything
      */
     <T> CompletableFuture<T> edit(Stream<String> names, Progress progress, Function<CatalogDraft, T> change) {
-        return submit(new Edit<>(names, progress, change)); }
+        return submit(new Edit<>(names, progress, change));
+    }
 
     /** For an edit: the roster that was read beside its draft. */
     Roster roster() {
@@ -97,7 +97,6 @@ session = new Session(context, background.known());
         if (session.isOver()) {
             session = new Session(outer, background.known());
             raises = new Raises(session);
-            
         }
         Session current = session;
         if (!rehearses) {

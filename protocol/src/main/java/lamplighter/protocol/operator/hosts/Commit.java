@@ -1,8 +1,5 @@
 package lamplighter.protocol.operator.hosts;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Json;
@@ -10,27 +7,23 @@ import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.calls.Futures;
-import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.operator.OperatorException;
-import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
-import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
-import lamplighter.protocol.state.catalog.PageRef;
-import lamplighter.protocol.state.catalog.Revision;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one version of the head. */
 final class Commit {
-private Commit() {}
+    private Commit() {}
 
-/** Whether it landed. Fails if nobody can tell any more whether it landed: to go on as if it had not would do the change twice. */
+    /** Whether it landed. Fails if nobody can tell any more whether it landed: to go on as if it had not would do the change twice. */
     static CompletableFuture<Boolean> write(Session session, @Nullable ETag replaces, CatalogHead head) {
         return Futures.write(session.context(), new Write(CatalogHead.KEY, replaces, Json.encode(head)))
                 .thenApply(outcome -> switch (outcome) {
                     case ConditionalWrite.Landed landed -> {
-session.catalogs().wrote(head, landed.tag());
-yield true; }
+                        session.catalogs().wrote(head, landed.tag());
+                        yield true;
+                    }
                     case ConditionalWrite.Lost lost -> landedEarlier(head, lost);
                 });
     }

@@ -46,13 +46,25 @@ final class Compactor {
         return read(base.head().pages().stream().filter(page -> !page.isLeaf()).toList())
                 .thenCompose(buffers -> overtaken
                         ? Futures.done()
-                        : Fanout.each(Compaction.of(buffers, changes, version, session.context().uniqueId()), AT_ONCE, this::run))
-                .thenApply(_ -> overtaken ? Optional.empty() : Optional.of(pages.stream().sorted(PageRef.IN_ORDER).toList()));
+                        : Fanout.each(
+                                Compaction.of(
+                                        buffers,
+                                        changes,
+                                        version,
+                                        session.context().uniqueId()),
+                                AT_ONCE,
+                                this::run))
+                .thenApply(_ -> overtaken
+                        ? Optional.empty()
+                        : Optional.of(pages.stream().sorted(PageRef.IN_ORDER).toList()));
     }
 
     private CompletableFuture<?> run(Compaction family) {
         family.kept().forEach(pages::add);
-        total += 1 + family.rewritten().stream().mapToInt(Compaction.Leaf::likelyPages).sum();
+        total += 1
+                + family.rewritten().stream()
+                        .mapToInt(Compaction.Leaf::likelyPages)
+                        .sum();
         return CompletableFuture.allOf(Fanout.each(family.rewritten(), AT_ONCE, this::rewrite), write(family.buffer()));
     }
 
@@ -61,14 +73,20 @@ final class Compactor {
         return read(Stream.ofNullable(old).toList())
                 .thenCompose(read -> overtaken
                         ? Futures.done()
-                        : Fanout.each(() -> leaf.successors(old == null ? null : read.loaded(old)), AT_ONCE, this::write));
+                        : Fanout.each(
+                                () -> leaf.successors(old == null ? null : read.loaded(old)), AT_ONCE, this::write));
     }
 
     private CompletableFuture<Catalog> read(List<PageRef> refs) {
         return overtaken
                 ? completedFuture(base)
                 : session.catalogs()
-                        .load(base, head -> refs.stream().filter(_ -> head.version() == base.head().version()), base)
+                        .load(
+                                base,
+                                head -> refs.stream()
+                                        .filter(_ ->
+                                                head.version() == base.head().version()),
+                                base)
                         .thenApply(read -> {
                             overtaken |= !read.tag().equals(base.tag());
                             return read;
@@ -77,14 +95,15 @@ final class Compactor {
 
     private CompletableFuture<?> write(Page page) {
         String key = page.ref().key();
-        return Futures.write(session.context(), new Write(key, null, page.body())).thenAccept(outcome -> {
-            if (!(outcome instanceof ConditionalWrite.Landed landed)) {
-                throw new CatalogDamage(key + " is corrupt");
-            }
-            Page stored = page.storedAs(landed.tag());
-            pages.add(stored.ref());
-            written.accept(stored);
-            progress.update("Writing the catalog", ++done, Math.max(done, total));
-        });
+        return Futures.write(session.context(), new Write(key, null, page.body()))
+                .thenAccept(outcome -> {
+                    if (!(outcome instanceof ConditionalWrite.Landed landed)) {
+                        throw new CatalogDamage(key + " is corrupt");
+                    }
+                    Page stored = page.storedAs(landed.tag());
+                    pages.add(stored.ref());
+                    written.accept(stored);
+                    progress.update("Writing the catalog", ++done, Math.max(done, total));
+                });
     }
 }

@@ -20,9 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Slots;
-import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.PageRef;
-import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.state.roster.SlotClass;
@@ -35,7 +32,6 @@ import lamplighter.protocol.state.roster.SlotClass;
  * it moved.
  */
 final class Dealer {
-    
 
     /** An empty slot that got its class this recently is most likely waiting for its app. */
     private static final Duration SPOKEN_FOR = Duration.ofSeconds(10);
@@ -53,12 +49,11 @@ final class Dealer {
     /** How many apps this draft has found room for, by slot. */
     private final Map<Integer, Integer> dealt = new HashMap<>();
 
-    
     private final Map<SlotClass, List<Integer>> byClass = new HashMap<>();
     private final Map<SlotClass, Deque<Integer>> candidates = new HashMap<>();
     private final NavigableMap<Integer, Integer> heirs = new TreeMap<>();
     private final long hostnames;
-private int slots;
+    private int slots;
 
     /** @param recent the roster's last changes */
     Dealer(CatalogDraft draft, Roster roster, List<RosterHead.Step> recent) {
@@ -66,7 +61,8 @@ private int slots;
         this.roster = roster;
         this.recent = recent;
         hostnames = draft.stored().head().hostnames();
-slots = roster.slots(); }
+        slots = roster.slots();
+    }
 
     SlotClass classOf(int slot) {
         return given.getOrDefault(slot, roster.classOf(slot));
@@ -155,7 +151,7 @@ slots = roster.slots(); }
         });
         while (!untried.isEmpty()) {
             int slot = untried.getFirst();
-            
+
             if (classOf(slot).equals(wanted) && appsIn(slot) < fullAt()) {
                 return slot;
             }
@@ -177,7 +173,6 @@ slots = roster.slots(); }
                 .filter(slot -> wanted.apart()
                         || slot >= draft.totals().slotLimit()
                         || !roster.classes().isPlain(slot))
-                
                 .filter(slot -> appsIn(slot) == 0)
                 .findFirst()
                 .orElseGet(() -> grow(wanted, 1).getFirst());

@@ -1,24 +1,14 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import java.util.LinkedHashSet;
-
 import java.util.Set;
-
-import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
-import lamplighter.protocol.state.catalog.HostRow;
-import lamplighter.protocol.state.catalog.PageRef;
-import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.catalog.Range;
 import org.jspecify.annotations.Nullable;
 
 /** One caller's part of a {@link Batch}. It runs on each draft, and is answered by its last run once that draft is committed. */
@@ -28,10 +18,9 @@ final class Edit<T> {
     final CompletableFuture<T> result = new CompletableFuture<>();
 
     private final Function<CatalogDraft, T> change;
-    
 
     private Runnable answer = () -> {};
-    
+
     Edit(Stream<String> names, Progress progress, Function<CatalogDraft, T> change) {
         ranges.addAll(Range.ofNames(names));
         this.progress = progress;
@@ -40,16 +29,19 @@ final class Edit<T> {
 
     /** Returns false if it needs more pages. It may have changed the draft, which is then of no more use. */
     boolean applyTo(CatalogDraft draft) {
-        try { T value = change.apply(draft); answer = () -> result.complete(value);
+        try {
+            T value = change.apply(draft);
+            answer = () -> result.complete(value);
         } catch (OperatorException refusal) {
             answer = () -> result.completeExceptionally(refusal);
         } catch (CatalogDraft.Unloaded unloaded) {
             ranges.addAll(unloaded.ranges);
             return false;
         }
-        return true; }
+        return true;
+    }
 
-void finish(@Nullable Throwable failure) {
+    void finish(@Nullable Throwable failure) {
         if (failure == null) {
             answer.run();
         } else {

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.CatalogReader;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,6 +16,7 @@ import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Revision;
 import lamplighter.protocol.state.catalog.Row;
@@ -42,7 +41,9 @@ public final class HostChanges {
     }
 
     /** @param pages such as those of an edge's follower */
-public HostChanges(Context context, Orders orders, CatalogReader.Known pages) { this(context, new CatalogWriter(context, pages), orders, () -> true); }
+    public HostChanges(Context context, Orders orders, CatalogReader.Known pages) {
+        this(context, new CatalogWriter(context, pages), orders, () -> true);
+    }
 
     private HostChanges(Context context, CatalogWriter writer, Orders orders, BooleanSupplier awaited) {
         this.context = context;
@@ -193,7 +194,8 @@ public HostChanges(Context context, Orders orders, CatalogReader.Known pages) { 
         return writer.edit(Stream.empty(), Progress.NONE, transfer::begin)
                 .thenCompose(work -> work.isEmpty()
                         ? completedFuture(Optional.empty())
-                        : finish(work.get(), Progress.NONE).thenApply(_ -> Optional.of(work.get().apps().size())));
+                        : finish(work.get(), Progress.NONE)
+                                .thenApply(_ -> Optional.of(work.get().apps().size())));
     }
 
     /** The apps are spread over that many slots. */
@@ -214,7 +216,7 @@ public HostChanges(Context context, Orders orders, CatalogReader.Known pages) { 
                                 .formatted(draft.totals().slotLimit()));
             }
             draft.setSlotLimit(limit);
-draft.setSplitting(true);
+            draft.setSplitting(true);
             return limit;
         });
     }

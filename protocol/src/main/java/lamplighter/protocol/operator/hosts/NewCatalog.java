@@ -1,18 +1,9 @@
 package lamplighter.protocol.operator.hosts;
 
-import java.util.Optional;
-
-import lamplighter.protocol.state.catalog.PageRef;
-
-import lamplighter.protocol.state.catalog.ChangedRows;
-
-import lamplighter.protocol.state.catalog.SlotCounts;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -21,8 +12,11 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.catalog.ChangedRows;
+import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.catalog.Revision;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.catalog.SlotCounts;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a whole catalog afresh, for a fleet that is halted or has not started. */
@@ -44,15 +38,18 @@ public final class NewCatalog {
             StoreTime now,
             Progress progress) {
         Context context = session.context();
-        var empty = CatalogHead.empty(version - 1, version, totals.slotLimit(), CatalogHead.USUAL_PAGE_SIZE, context.uniqueId());
+        var empty = CatalogHead.empty(
+                version - 1, version, totals.slotLimit(), CatalogHead.USUAL_PAGE_SIZE, context.uniqueId());
         var counts = new SlotCounts.Tally(SlotCounts.NONE);
         rows.forEach(row -> counts.replace(null, row));
         var revision = new Revision(empty, ChangedRows.of(rows), totals, counts.counts(), context.uniqueId(), now);
         CompletableFuture<Optional<List<PageRef>>> pages = revision.isDueForCompaction(List.of())
-                ? new Compactor(session, new Catalog(empty, new ETag(""), List.of()), progress, _ -> {}).run(revision.changed(), version)
+                ? new Compactor(session, new Catalog(empty, new ETag(""), List.of()), progress, _ -> {})
+                        .run(revision.changed(), version)
                 : completedFuture(Optional.of(List.of()));
         return pages.thenApply(written -> revision.head(written.orElseThrow()))
                 .thenCompose(head -> Commit.write(session, replaces, head)
-                        .thenCompose(landed -> landed ? session.headCopy().save(head).thenApply(_ -> true) : completedFuture(false)));
+                        .thenCompose(landed ->
+                                landed ? session.headCopy().save(head).thenApply(_ -> true) : completedFuture(false)));
     }
 }

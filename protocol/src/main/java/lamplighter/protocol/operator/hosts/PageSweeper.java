@@ -1,15 +1,12 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.kernel.bucket.ListResult;
-
-import java.util.stream.Collectors;
-
-import java.util.Set;
-
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -55,12 +52,16 @@ public final class PageSweeper {
                 .thenCompose(catalog -> listed.thenCompose(listing -> {
                     CatalogHead head = catalog.head();
                     Set<String> named = head.pages().stream().map(PageRef::key).collect(Collectors.toSet());
-            long newest = CatalogHead.versionOf(head.pages());
-            List<String> unused = listing.entries().stream()
-                    .map(ListResult.Entry::key)
-                    .filter(key -> !named.contains(key) && PageRef.versionOf(key).filter(version -> version < Math.max(newest, head.recovered())).isPresent())
-                    .toList();
-            return Fanout.each(unused, CatalogReader.PAGES_AT_ONCE, key -> Futures.delete(session.context(), key));
+                    long newest = CatalogHead.versionOf(head.pages());
+                    List<String> unused = listing.entries().stream()
+                            .map(ListResult.Entry::key)
+                            .filter(key -> !named.contains(key)
+                                    && PageRef.versionOf(key)
+                                            .filter(version -> version < Math.max(newest, head.recovered()))
+                                            .isPresent())
+                            .toList();
+                    return Fanout.each(
+                            unused, CatalogReader.PAGES_AT_ONCE, key -> Futures.delete(session.context(), key));
                 }));
     }
 }

@@ -1,14 +1,11 @@
 package lamplighter.protocol.operator.hosts;
 
-import java.util.Objects;
-
 import com.google.common.primitives.ImmutableIntArray;
-
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -18,7 +15,6 @@ import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.Row;
 
 /**
  * Puts the apps that take hostnames above the catalog's mark, and so above every generation that those hostnames have had
@@ -69,14 +65,20 @@ final class Raises {
             AppRow app = draft.app(names.get(number));
             // One that is moving is raised when it arrives.
             if (app != null && app.status() != AppRow.Status.MOVING && !app.isDeleting()) {
-                bySlot.computeIfAbsent(app.slot(), _ -> ImmutableIntArray.builder()).add(number);
+                bySlot.computeIfAbsent(app.slot(), _ -> ImmutableIntArray.builder())
+                        .add(number);
             }
         }
         return session.each(
                 bySlot.entrySet(),
                 "Raising generations",
                 progress,
-                slot -> raise(draft, slot.getKey(), slot.getValue().build().stream().mapToObj(number -> Objects.requireNonNull(draft.app(names.get(number)))).toList()));
+                slot -> raise(
+                        draft,
+                        slot.getKey(),
+                        slot.getValue().build().stream()
+                                .mapToObj(number -> Objects.requireNonNull(draft.app(names.get(number))))
+                                .toList()));
     }
 
     private CompletableFuture<Void> raise(CatalogDraft draft, int slot, List<AppRow> apps) {

@@ -69,14 +69,15 @@ final class Reservation {
 
     private CompletableFuture<Void> take(Duration time) {
         String write = context.uniqueId();
-return session.catalogs()
+        return session.catalogs()
                 .head()
                 .thenCompose(this::awaitOthers)
-                .thenCompose(catalog -> Commit.write(session, catalog.tag(), catalog.head().reserving(time.toMillis(), write)))
+                .thenCompose(catalog ->
+                        Commit.write(session, catalog.tag(), catalog.head().reserving(time.toMillis(), write)))
                 .thenCompose(landed -> {
                     if (landed) {
                         ours = write;
-renewLater(new Renewal(write, 1));
+                        renewLater(new Renewal(write, 1));
                     }
                     return landed ? Futures.done() : take(time);
                 });
@@ -85,7 +86,11 @@ renewLater(new Renewal(write, 1));
     private void renewLater(Renewal next) {
         context.after(BETWEEN_RENEWALS, () -> {
             if (next.reservation().equals(ours)) {
-                var _ = Futures.amend(context, RENEWAL_KEY, found -> Optional.of(new Write(RENEWAL_KEY, found == null ? null : found.tag(), Json.encode(next))))
+                var _ = Futures.amend(
+                                context,
+                                RENEWAL_KEY,
+                                found -> Optional.of(
+                                        new Write(RENEWAL_KEY, found == null ? null : found.tag(), Json.encode(next))))
                         .thenRun(() -> renewLater(new Renewal(next.reservation(), next.count() + 1)));
             }
         });
@@ -102,7 +107,8 @@ renewLater(new Renewal(write, 1));
             return session.catalogs()
                     .head()
                     .thenCompose(next -> next.tag().equals(catalog.tag())
-                            ? renewed.thenCompose(count -> awaitOthers(next, Math.max(count, renewals), count > renewals ? context.now() : seen))
+                            ? renewed.thenCompose(count -> awaitOthers(
+                                    next, Math.max(count, renewals), count > renewals ? context.now() : seen))
                             : awaitOthers(next));
         });
     }

@@ -1,20 +1,15 @@
 package lamplighter.protocol.operator.hosts;
 
-import com.google.common.collect.HashMultiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogHead;
-import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Range;
-import lamplighter.protocol.state.catalog.Row;
-import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.SlotClass;
 
@@ -36,10 +31,15 @@ public record Transfer(int from, int to, int apps, int share) {
 
     /** One round's worth. Empty once no slot has more than its share. */
     public static List<Transfer> plan(CatalogHead head, Roster roster, RandomGenerator random) {
-        List<Integer> plain = IntStream.range(0, head.slotLimit()).filter(roster.classes()::isPlain).boxed().toList();
-        int[] apps = IntStream.range(0, head.slotLimit()).map(head.counts()::appsIn).toArray();
+        List<Integer> plain = IntStream.range(0, head.slotLimit())
+                .filter(roster.classes()::isPlain)
+                .boxed()
+                .toList();
+        int[] apps =
+                IntStream.range(0, head.slotLimit()).map(head.counts()::appsIn).toArray();
         int share = Math.ceilDiv(plain.stream().mapToInt(slot -> apps[slot]).sum(), Math.max(1, plain.size()));
-        var crowded = new ArrayList<>(plain.stream().filter(slot -> apps[slot] > share).toList());
+        var crowded = new ArrayList<>(
+                plain.stream().filter(slot -> apps[slot] > share).toList());
         Collections.shuffle(crowded, random);
         var givers = new ArrayDeque<>(crowded);
         var plan = new ArrayList<Transfer>();
@@ -70,15 +70,21 @@ public record Transfer(int from, int to, int apps, int share) {
         if (count <= 0 || !dealer.suits(from, SlotClass.PLAIN) || !dealer.suits(to, SlotClass.PLAIN)) {
             return Optional.empty();
         }
-        List<AppRow> candidates = draft.stored().rowsIn(Range.ofSlot(from))
-                .filter(row -> row instanceof AppRow app && !app.isGone() && !app.isUnsettled() && !app.isBeingCreated())
+        List<AppRow> candidates = draft.stored()
+                .rowsIn(Range.ofSlot(from))
+                .filter(row ->
+                        row instanceof AppRow app && !app.isGone() && !app.isUnsettled() && !app.isBeingCreated())
                 .filter(row -> draft.changed().named(row.name()).isEmpty())
                 .map(AppRow.class::cast)
                 .limit(2 * MOST_FROM_ONE_SLOT)
                 .toList();
         draft.need(candidates.stream().limit(count).map(AppRow::name));
-        List<AppRow> chosen = candidates.stream().filter(app -> draft.hostsOf(app.name()).size() <= MOST_HOSTNAMES).limit(count).toList();
+        List<AppRow> chosen = candidates.stream()
+                .filter(app -> draft.hostsOf(app.name()).size() <= MOST_HOSTNAMES)
+                .limit(count)
+                .toList();
         chosen.forEach(app -> AppSteps.beginMove(draft, app, dealer.take(to)));
-        return Optional.of(Settlement.workOf(draft, List.of(), chosen.stream().map(AppRow::ref).toList()));
+        return Optional.of(Settlement.workOf(
+                draft, List.of(), chosen.stream().map(AppRow::ref).toList()));
     }
 }

@@ -129,8 +129,7 @@ final class Conversion {
     }
 
     Revision.Totals totals(int slots) {
-        return new Revision.Totals(
-                Math.max(head.slotLimit(), slots), Math.max(head.apps(), rows.size() - hostnames));
+        return new Revision.Totals(Math.max(head.slotLimit(), slots), Math.max(head.apps(), rows.size() - hostnames));
     }
 
     /** No generation, epoch or version was higher. */

@@ -1,9 +1,5 @@
 package lamplighter.protocol.operator.recovery;
 
-import java.util.function.Predicate;
-
-import java.util.function.Function;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +7,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -67,10 +65,13 @@ final class DamagedCatalog {
         Consumer<Row> keep = row -> newest.merge(row, row, (a, b) -> a.version() >= b.version() ? a : b);
         head.ifPresent(stored -> stored.log().forEach(keep));
         List<PageRef> pages = head.map(CatalogHead::pages).orElse(List.of());
-        Function<Predicate<PageRef>, CompletableFuture<Void>> readThose = which ->
-                session.eachPage(pages.stream().filter(which).toList(), "Reading the catalog", progress, page -> read(page, keep));
-        return readThose.apply(page -> !page.isLeaf())
-                .thenCompose(_ -> readThose.apply(page -> page.isLeaf() && unreadable.stream().noneMatch(buffer -> buffer.family().equals(page.family()))))
+        Function<Predicate<PageRef>, CompletableFuture<Void>> readThose = which -> session.eachPage(
+                pages.stream().filter(which).toList(), "Reading the catalog", progress, page -> read(page, keep));
+        return readThose
+                .apply(page -> !page.isLeaf())
+                .thenCompose(_ -> readThose.apply(page -> page.isLeaf()
+                        && unreadable.stream()
+                                .noneMatch(buffer -> buffer.family().equals(page.family()))))
                 .thenRun(() -> newest.values().forEach(into::add));
     }
 

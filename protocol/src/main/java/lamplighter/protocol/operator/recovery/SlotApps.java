@@ -1,18 +1,11 @@
 package lamplighter.protocol.operator.recovery;
 
-import java.util.stream.IntStream;
-
-import java.util.Set;
-
-import static java.util.stream.Collectors.groupingBy;
-
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
-import lamplighter.protocol.state.catalog.PageRef;
 
 /** The apps that a catalog lists in one slot, but for those that are being deleted. */
 public record SlotApps(int slot, List<AppRow> apps) {
@@ -20,10 +13,12 @@ public record SlotApps(int slot, List<AppRow> apps) {
     public static Iterable<SlotApps> of(Catalog catalog, IntPredicate slots) {
         return () -> IntStream.range(0, catalog.head().counts().slots())
                 .filter(slots)
-                .mapToObj(slot -> new SlotApps(slot, catalog.rowsOfSlots(Set.of(slot)).stream()
-                        .filter(row -> row instanceof AppRow app && !app.isDeleting())
-                        .map(AppRow.class::cast)
-                        .toList()))
+                .mapToObj(slot -> new SlotApps(
+                        slot,
+                        catalog.rowsOfSlots(Set.of(slot)).stream()
+                                .filter(row -> row instanceof AppRow app && !app.isDeleting())
+                                .map(AppRow.class::cast)
+                                .toList()))
                 .filter(slot -> !slot.apps().isEmpty())
                 .iterator();
     }

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
@@ -11,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -30,7 +27,7 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.catalog.Mapping;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.link.ReachReports;
@@ -143,8 +140,14 @@ public record AppReport(
 
     /** Adds the pages of the apps that these names' rows name. */
     private static CompletableFuture<Catalog> withApps(Session session, Catalog catalog, List<String> names) {
-        return session.catalogs().following(catalog, read -> Range.ofNames(Stream.concat(
-                names.stream(), names.stream().flatMap(name -> read.named(name).stream()).map(row -> row instanceof HostRow host ? host.app() : row.name()))));
+        return session.catalogs()
+                .following(
+                        catalog,
+                        read -> Range.ofNames(Stream.concat(
+                                names.stream(),
+                                names.stream()
+                                        .flatMap(name -> read.named(name).stream())
+                                        .map(row -> row instanceof HostRow host ? host.app() : row.name()))));
     }
 
     /** A halted fleet is what most needs explaining, so only a roster that cannot be read at all is an error. */

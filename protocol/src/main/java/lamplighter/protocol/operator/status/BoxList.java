@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 /** Every box, and how many hostnames each serves. */
 public record BoxList(List<BoxReport> boxes, Map<String, Long> hostnames) {
     public static CompletableFuture<BoxList> read(Context context, Progress progress) {
-        return Session.once(context, session -> Listing.catalog(session, List.of())
-                .thenCompose(catalog -> OwnerSurvey.ofEverySlot(session, progress)
-                        .thenApply(survey -> new BoxList(
-                                survey.boxes(),
-                                hostnamesByBox(catalog.head().counts(), slot -> Objects.requireNonNull(survey.slotStatus(slot)).server())))));
+        return Session.once(
+                context,
+                session -> Listing.catalog(session, List.of())
+                        .thenCompose(catalog -> OwnerSurvey.ofEverySlot(session, progress)
+                                .thenApply(survey -> new BoxList(
+                                        survey.boxes(),
+                                        hostnamesByBox(
+                                                catalog.head().counts(),
+                                                slot -> Objects.requireNonNull(survey.slotStatus(slot))
+                                                        .server())))));
     }
 
     public static Map<String, Long> hostnamesByBox(SlotCounts counts, IntFunction<@Nullable Member> serverOf) {

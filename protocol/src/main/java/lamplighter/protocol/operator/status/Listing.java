@@ -1,29 +1,16 @@
 package lamplighter.protocol.operator.status;
 
-import com.google.common.collect.Lists;
-
-import java.util.function.Supplier;
-
-import java.util.function.Predicate;
-
-import java.util.function.Function;
-
-import java.util.HashMap;
-
-import java.util.ArrayList;
-
-import lamplighter.protocol.state.catalog.Hostname;
-
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.operator.Progress;
@@ -32,10 +19,10 @@ import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
+import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.catalog.Mapping;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
-import lamplighter.protocol.state.roster.Member;
 import org.jspecify.annotations.Nullable;
 
 /** Hostnames with how they stand, in alphabetical order, and every box. */
@@ -48,17 +35,25 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
     }
 
     public static CompletableFuture<Listing> read(Context context, Predicate<Entry> wanted, Progress progress) {
-        return Session.once(context, session -> catalog(session, List.of(Range.NAMES))
-                .thenCompose(catalog -> OwnerSurvey.ofEverySlot(session, progress)
-                        .thenApply(survey -> new Listing(entries(catalog, survey, wanted), survey.boxes()))));
+        return Session.once(
+                context,
+                session -> catalog(session, List.of(Range.NAMES))
+                        .thenCompose(catalog -> OwnerSurvey.ofEverySlot(session, progress)
+                                .thenApply(survey -> new Listing(entries(catalog, survey, wanted), survey.boxes()))));
     }
 
     private static List<Entry> entries(Catalog catalog, OwnerSurvey survey, Predicate<Entry> wanted) {
         var held = new HashMap<String, Entry>();
-        moving(catalog).forEach(mapping -> held.put(mapping.hostname(), new Entry(mapping.host(), SlotStatus.moving(mapping, catalog.head()))));
+        moving(catalog)
+                .forEach(mapping -> held.put(
+                        mapping.hostname(), new Entry(mapping.host(), SlotStatus.moving(mapping, catalog.head()))));
         Function<HostRow, Entry> settled = host -> new Entry(host, requireNonNull(survey.slotStatus(host.slot())));
         return inOrder(
-                Stream.concat(catalog.hosts().filter(host -> !held.containsKey(host.name())).map(settled), held.values().stream())
+                Stream.concat(
+                                catalog.hosts()
+                                        .filter(host -> !held.containsKey(host.name()))
+                                        .map(settled),
+                                held.values().stream())
                         .filter(wanted)
                         .map(Entry::row),
                 name -> held.containsKey(name) ? held.get(name) : settled.apply(granted(catalog, name)));
@@ -73,7 +68,9 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
         List<Supplier<Stream<String>>> steps = List.of(
                 () -> catalog.unsettled().stream().map(Row::name),
                 () -> withWildcards(affected(catalog)),
-                () -> withWildcards(affected(catalog)).flatMap(name -> HostRow.among(catalog.named(name)).stream()).map(HostRow::app));
+                () -> withWildcards(affected(catalog))
+                        .flatMap(name -> HostRow.among(catalog.named(name)).stream())
+                        .map(HostRow::app));
         for (int step = 0; step < steps.size() && needed.stream().allMatch(catalog::has); step++) {
             needed.addAll(Range.ofNames(steps.get(step).get()));
         }
@@ -81,7 +78,8 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
     }
 
     private static Stream<String> withWildcards(Stream<String> hostnames) {
-        return hostnames.flatMap(name -> Stream.concat(Stream.of(name), Stream.ofNullable(Hostname.wildcardOver(name))));
+        return hostnames.flatMap(
+                name -> Stream.concat(Stream.of(name), Stream.ofNullable(Hostname.wildcardOver(name))));
     }
 
     private static Stream<String> affected(Catalog catalog) {
@@ -92,7 +90,8 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
 
     /** The hostnames whose requests edges hold, because they are between two apps or their app is between two slots. */
     static Stream<Mapping> moving(Catalog catalog) {
-return affected(catalog).map(name -> Mapping.resolve(name, catalog::named))
+        return affected(catalog)
+                .map(name -> Mapping.resolve(name, catalog::named))
                 .filter(Objects::nonNull)
                 .filter(Mapping::isMoving)
                 .distinct();
@@ -120,8 +119,10 @@ return affected(catalog).map(name -> Mapping.resolve(name, catalog::named))
         return Session.once(context, session -> catalog(session, List.of(Range.NAMES)))
                 .thenApply(read -> inOrder(read.hosts(), name -> {
                     String app = granted(read, name).app();
-                    return new Assignment(name, app, requireNonNull(read.app(app)).id());
-                })); }
+                    return new Assignment(
+                            name, app, requireNonNull(read.app(app)).id());
+                }));
+    }
 
     static CompletableFuture<Catalog> catalog(Session session, List<Range> ranges) {
         var catalog = session.catalogs().read(ranges);

@@ -66,7 +66,8 @@ public final class OwnerSurvey {
     }
 
     static CompletableFuture<OwnerSurvey> ofEverySlot(Session session, Progress progress) {
-        return begin(session, progress).thenCompose(survey -> survey.resolve(Integer.MAX_VALUE).thenApply(_ -> survey));
+        return begin(session, progress)
+                .thenCompose(survey -> survey.resolve(Integer.MAX_VALUE).thenApply(_ -> survey));
     }
 
     /** The slots that may not be with their heirs, by the roster last read. */

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -9,13 +7,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -61,16 +57,19 @@ public record RowList<T extends Row>(List<T> rows, @Nullable String next) {
             if (!Range.NAMES.contains(position) || found.size() > most) {
                 return completedFuture(null);
             }
-            return session.catalogs().read(List.of(new Range(position, position))).thenCompose(catalog -> {
-                Range range = catalog.head().restOfPage(position);
-                catalog.rowsIn(range)
-                        .filter(kind::isInstance)
-                        .map(kind::cast)
-                        .filter(row -> listed.test(row) && (from == null || CATALOGS_ORDER.compare(row.name(), from) >= 0))
-                        .sorted(Comparator.comparing(Row::name, CATALOGS_ORDER))
-                        .forEach(found::add);
-                return collect(session, range.to() + 1, found);
-            });
+            return session.catalogs()
+                    .read(List.of(new Range(position, position)))
+                    .thenCompose(catalog -> {
+                        Range range = catalog.head().restOfPage(position);
+                        catalog.rowsIn(range)
+                                .filter(kind::isInstance)
+                                .map(kind::cast)
+                                .filter(row -> listed.test(row)
+                                        && (from == null || CATALOGS_ORDER.compare(row.name(), from) >= 0))
+                                .sorted(Comparator.comparing(Row::name, CATALOGS_ORDER))
+                                .forEach(found::add);
+                        return collect(session, range.to() + 1, found);
+                    });
         }
     }
 }

@@ -12,7 +12,6 @@ import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
-import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Mapping;

@@ -1,28 +1,19 @@
 package lamplighter.protocol.operator.status;
 
-import java.util.stream.Collectors;
-
-import java.util.Comparator;
-
-import java.util.TreeSet;
-
-import java.util.Set;
-
-import lamplighter.protocol.state.catalog.SlotCounts;
-
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.StoreTime;
@@ -33,7 +24,8 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.Mapping;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.link.ReachReports;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Roster;
@@ -71,12 +63,13 @@ public record Status(
 
     private static final int EXAMPLES = 5;
 
-/** The hostnames of further dark slots are only counted. */
-private static final int MOST_READ = 20_000;
+    /** The hostnames of further dark slots are only counted. */
+    private static final int MOST_READ = 20_000;
 
     public static CompletableFuture<Status> read(Context context, Progress progress) {
         return Session.once(context, session -> {
-            var names = PageCheck.run(session).thenCompose(catalog -> session.catalogs().following(catalog, Listing::neededForMoving));
+            var names = PageCheck.run(session)
+                    .thenCompose(catalog -> session.catalogs().following(catalog, Listing::neededForMoving));
             var lost = LostApps.list(session)
                     .thenApply(apps -> apps.stream().map(AppRow::name).toList());
             // The catalog comes first: its slots were opened before it was written.
@@ -148,7 +141,9 @@ private static final int MOST_READ = 20_000;
             }
             StoreTime now = session.rosters().storeNow();
             Set<Integer> read = worthReading(dark, earlier.head().counts(), now);
-            List<Range> ranges = Stream.concat(read.stream(), refused.keySet().stream()).map(Range::ofSlot).toList();
+            List<Range> ranges = Stream.concat(read.stream(), refused.keySet().stream())
+                    .map(Range::ofSlot)
+                    .toList();
             return session.catalogs().pages(earlier, ranges).thenCompose(catalog -> {
                 var unowned = new LinkedHashMap<Mapping, SlotStatus>();
                 Mapping.among(catalog.rowsOfSlots(read)).stream()
@@ -156,12 +151,16 @@ private static final int MOST_READ = 20_000;
                         .forEach(mapping -> unowned.put(
                                 mapping, requireNonNull(dark.get(mapping.host().slot()))));
                 List<Mapping> moving = Listing.moving(names).toList();
-                Map<Integer, Long> movingBySlot = moving.stream().collect(Collectors.groupingBy(Mapping::slot, Collectors.counting()));
+                Map<Integer, Long> movingBySlot =
+                        moving.stream().collect(Collectors.groupingBy(Mapping::slot, Collectors.counting()));
                 Map<Boolean, Long> countedByMoving = dark.entrySet().stream()
                         .filter(slot -> !read.contains(slot.getKey()))
                         .collect(Collectors.partitioningBy(
                                 slot -> slot.getValue().isMoving(false, now),
-                                Collectors.summingLong(slot -> Math.max(0, catalog.head().counts().hostnamesIn(slot.getKey()) - movingBySlot.getOrDefault(slot.getKey(), 0L)))));
+                                Collectors.summingLong(slot -> Math.max(
+                                        0,
+                                        catalog.head().counts().hostnamesIn(slot.getKey())
+                                                - movingBySlot.getOrDefault(slot.getKey(), 0L)))));
                 long countedDark = countedByMoving.getOrDefault(false, 0L);
                 if (countedDark == 0 && darkAmong(unowned, now).isEmpty() && survey.doubtful() > 0) {
                     return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, names, lostApps));
@@ -177,7 +176,8 @@ private static final int MOST_READ = 20_000;
                         catalog.head(),
                         survey.boxes(),
                         names.head().hostnames(),
-                        entries.size() + countedDark, countedByMoving.getOrDefault(true, 0L) + unowned.size() - entries.size(),
+                        entries.size() + countedDark,
+                        countedByMoving.getOrDefault(true, 0L) + unowned.size() - entries.size(),
                         survey.moving(),
                         survey.doubtful(),
                         entries.stream().limit(EXAMPLES).toList(),
@@ -193,7 +193,9 @@ private static final int MOST_READ = 20_000;
     private static Set<Integer> worthReading(SortedMap<Integer, SlotStatus> dark, SlotCounts counts, StoreTime now) {
         var read = new TreeSet<Integer>();
         long hostnames = 0;
-        for (var slot : dark.entrySet().stream().sorted(Comparator.comparing(one -> one.getValue().isMoving(false, now))).toList()) {
+        for (var slot : dark.entrySet().stream()
+                .sorted(Comparator.comparing(one -> one.getValue().isMoving(false, now)))
+                .toList()) {
             if (hostnames < MOST_READ) {
                 read.add(slot.getKey());
                 hostnames += counts.hostnamesIn(slot.getKey());

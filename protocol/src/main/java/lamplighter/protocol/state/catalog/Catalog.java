@@ -36,7 +36,10 @@ public final class Catalog {
         this.head = head;
         this.tag = tag;
         pages.forEach(page -> this.pages.put(page.ref(), page));
-        head.log().forEach(row -> logByName.computeIfAbsent(row.name(), _ -> new ArrayList<>(2)).add(row));
+        head.log()
+                .forEach(row -> logByName
+                        .computeIfAbsent(row.name(), _ -> new ArrayList<>(2))
+                        .add(row));
     }
 
     /** The rows of one name, with later ones in place of those of the same key. */
@@ -78,7 +81,10 @@ public final class Catalog {
     /** The rows of the slots, or of the names, whose own positions these are. Some may be gone. */
     public Stream<Row> rowsIn(Range range) {
         return Range.SLOTS.contains(range.from())
-                ? rowsIn(range, _ -> true, row -> range.contains(Range.ofSlot(row.slot()).from()))
+                ? rowsIn(
+                        range,
+                        _ -> true,
+                        row -> range.contains(Range.ofSlot(row.slot()).from()))
                 : rowsIn(range, Entry::isOwn, row -> range.contains(Range.positionOf(row.name())));
     }
 
@@ -89,7 +95,8 @@ public final class Catalog {
 
     /** The rows of the hostnames that are granted. A million take some tenths of a second. Needs all names. */
     public Stream<HostRow> hosts() {
-        return rows().filter(row -> row instanceof HostRow host && host.isGranted()).map(HostRow.class::cast);
+        return rows().filter(row -> row instanceof HostRow host && host.isGranted())
+                .map(HostRow.class::cast);
     }
 
     /** Needs the head's {@link CatalogHead#unsettledRanges}. */
@@ -113,14 +120,17 @@ public final class Catalog {
 
     /** The app, if it is in that slot. Needs that slot. */
     public @Nullable AppRow appIn(int slot, AppRef app) {
-        AppRow found = AppRow.among(rowsAt(Range.positionOf(Range.groupOf(Range.ofSlot(slot).from()), app.name()), app.name()));
+        AppRow found = AppRow.among(
+                rowsAt(Range.positionOf(Range.groupOf(Range.ofSlot(slot).from()), app.name()), app.name()));
         return found != null && found.id().equals(app.id()) && found.slot() == slot ? found : null;
     }
 
     /** The hostnames whose requests must stop reaching that app. Needs its slot. */
     public SortedSet<String> leaving(int slot, String app) {
         return rowsIn(Range.ofSlot(slot), entry -> entry.has(Entry.HAS_UNSETTLED), row -> row.slot() == slot)
-                .filter(row -> row instanceof HostRow host && host.isLeaving() && host.app().equals(app))
+                .filter(row -> row instanceof HostRow host
+                        && host.isLeaving()
+                        && host.app().equals(app))
                 .map(Row::name)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
@@ -137,14 +147,19 @@ public final class Catalog {
     /** Counts only the leaves that lie wholly within it, so it is quick, and short by up to three pages. Needs the range. */
     public int leastNamesIn(Range range) {
         List<PageRef> leaves = head.leavesOf(range);
-        return leaves.size() <= 2 ? 0 : leaves.subList(1, leaves.size() - 1).stream().mapToInt(leaf -> page(leaf).size()).sum();
+        return leaves.size() <= 2
+                ? 0
+                : leaves.subList(1, leaves.size() - 1).stream()
+                        .mapToInt(leaf -> page(leaf).size())
+                        .sum();
     }
 
     /** The rows of these slots, in order, but for those that are gone. Needs those slots. */
     public List<Row> rowsOfSlots(Set<Integer> slots) {
         return slots.stream()
                 .sorted()
-                .flatMap(slot -> rowsIn(Range.ofSlot(slot)).filter(row -> !row.isGone()).sorted(Row.BY_KEY))
+                .flatMap(slot ->
+                        rowsIn(Range.ofSlot(slot)).filter(row -> !row.isGone()).sorted(Row.BY_KEY))
                 .toList();
     }
 
@@ -179,9 +194,11 @@ public final class Catalog {
     private Stream<Row> rowsIn(Range range, Predicate<Entry> ofPages, Predicate<Row> ofLog) {
         Page buffer = buffer(range);
         Iterator<Entry> stored = Entry.merge(
-                Iterators.concat(Iterators.transform(head.leavesOf(range).iterator(), leaf -> page(leaf).entries(range))),
+                Iterators.concat(Iterators.transform(
+                        head.leavesOf(range).iterator(), leaf -> page(leaf).entries(range))),
                 buffer == null ? Collections.emptyIterator() : buffer.entries(range));
-        Iterator<Row> rows = Iterators.concat(Iterators.transform(Iterators.filter(stored, ofPages::test), entry -> entry.rows().iterator()));
+        Iterator<Row> rows = Iterators.concat(Iterators.transform(
+                Iterators.filter(stored, ofPages::test), entry -> entry.rows().iterator()));
         return Stream.concat(
                 Streams.stream(rows).filter(row -> row.sameKeyAmong(logged(row.name())) == null),
                 head.log().stream().filter(ofLog));
@@ -194,7 +211,8 @@ public final class Catalog {
             if (ref.unsettled()) {
                 page(ref).unsettled().stream()
                         .filter(Entry::isOwn)
-                        .flatMap(entry -> (ref.isLeaf() ? named(entry.name) : overlay(entry.rows(), logged(entry.name))).stream())
+                        .flatMap(entry ->
+                                (ref.isLeaf() ? named(entry.name) : overlay(entry.rows(), logged(entry.name))).stream())
                         .filter(Row::isUnsettled)
                         .forEach(found::add);
             }

@@ -190,10 +190,11 @@ public final class CatalogFollower {
             if (wentBack && !rebuilt) {
                 return completedFuture(false);
             } else if (head.version() == known.head().version()) {
-return completedFuture(damage != null && publish(known)); }
+                return completedFuture(damage != null && publish(known));
+            }
         }
         boolean hasPages = known != null && known.head().pages().equals(head.pages());
-if (damage != null && !rebuilt && !hasPages && !context.elapsed(loadedAt, RELOAD_GAP)) {
+        if (damage != null && !rebuilt && !hasPages && !context.elapsed(loadedAt, RELOAD_GAP)) {
             return completedFuture(false);
         }
         loadedAt = context.now();

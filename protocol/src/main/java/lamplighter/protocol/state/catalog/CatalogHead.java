@@ -1,15 +1,11 @@
 package lamplighter.protocol.state.catalog;
 
-import java.util.Objects;
-
-import static java.util.Comparator.comparingInt;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -39,7 +35,11 @@ public record CatalogHead(
         long version,
         List<String> writes,
         long recovered,
-        int slotLimit, boolean splitting, int pageSize, long apps, SlotCounts counts,
+        int slotLimit,
+        boolean splitting,
+        int pageSize,
+        long apps,
+        SlotCounts counts,
         long mark,
         List<PageRef> pages,
         long since,
@@ -61,10 +61,15 @@ public record CatalogHead(
 
     public CatalogHead {
         writes = List.copyOf(writes);
-Objects.requireNonNull(counts);
+        Objects.requireNonNull(counts);
         pages = List.copyOf(pages);
         log = List.copyOf(log);
-        if (writes.isEmpty() || version < 1 || since > version || slotLimit < 1 || slotLimit > MAX_SLOTS || pageSize < 1) {
+        if (writes.isEmpty()
+                || version < 1
+                || since > version
+                || slotLimit < 1
+                || slotLimit > MAX_SLOTS
+                || pageSize < 1) {
             throw new IllegalArgumentException("version, since, slot limit or page size is out of range");
         }
     }
@@ -74,7 +79,21 @@ Objects.requireNonNull(counts);
     }
 
     public static CatalogHead empty(long version, long recovered, int slotLimit, int pageSize, String write) {
-        return new CatalogHead(version, List.of(write), recovered, slotLimit, false, pageSize, 0, SlotCounts.NONE, 0, List.of(), version, List.of(), 0, new TreeMap<>());
+        return new CatalogHead(
+                version,
+                List.of(write),
+                recovered,
+                slotLimit,
+                false,
+                pageSize,
+                0,
+                SlotCounts.NONE,
+                0,
+                List.of(),
+                version,
+                List.of(),
+                0,
+                new TreeMap<>());
     }
 
     /** The next version, with the same rows. */
@@ -83,7 +102,12 @@ Objects.requireNonNull(counts);
                 version + 1,
                 writesWith(newWrite),
                 recovered,
-                slotLimit, splitting, pageSize, apps, counts, mark,
+                slotLimit,
+                splitting,
+                pageSize,
+                apps,
+                counts,
+                mark,
                 pages,
                 since,
                 log,
@@ -130,12 +154,16 @@ Objects.requireNonNull(counts);
     /** From that position of a name to the last that lies in the same pages. */
     public Range restOfPage(long position) {
         int next = lastFrom(position) + 1;
-        return new Range(position, pages.isEmpty() ? Range.NAMES.to() : pages.get(next).from() - 1);
+        return new Range(
+                position, pages.isEmpty() ? Range.NAMES.to() : pages.get(next).from() - 1);
     }
 
     /** Whoever has read these knows every unsettled row. */
     public List<Range> unsettledRanges() {
-        return pagesOf(Range.NAMES).stream().filter(PageRef::unsettled).map(page -> new Range(page.from(), page.from())).toList();
+        return pagesOf(Range.NAMES).stream()
+                .filter(PageRef::unsettled)
+                .map(page -> new Range(page.from(), page.from()))
+                .toList();
     }
 
     /** The apps that have arrived in their slots by a move, as far as the log reaches. */

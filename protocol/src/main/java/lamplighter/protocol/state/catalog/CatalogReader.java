@@ -1,25 +1,19 @@
 package lamplighter.protocol.state.catalog;
 
-import java.util.stream.Stream;
-
-import java.util.function.UnaryOperator;
-
-import java.util.function.Function;
-
-import java.util.Collection;
+import lamplighter.protocol.kernel.bucket.ETag;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -104,9 +98,12 @@ public final class CatalogReader {
     /** @param earlier any of its pages that are still current are not read again */
     public CompletableFuture<Catalog> pages(Catalog catalog, Collection<Range> ranges, Catalog earlier) {
         // The known ones cost nothing, and may save a round.
-        return load(catalog, head -> Stream.concat(
-                ranges.stream().flatMap(range -> head.pagesOf(range).stream()),
-                head.pagesOf(Range.NAMES).stream().filter(ref -> known.page(ref) != null)), earlier);
+        return load(
+                catalog,
+                head -> Stream.concat(
+                        ranges.stream().flatMap(range -> head.pagesOf(range).stream()),
+                        head.pagesOf(Range.NAMES).stream().filter(ref -> known.page(ref) != null)),
+                earlier);
     }
 
     /**
@@ -122,7 +119,8 @@ public final class CatalogReader {
     }
 
     /** As {@link #pages}, for any choice of them. */
-    public CompletableFuture<Catalog> load(Catalog catalog, Function<CatalogHead, Stream<PageRef>> wanted, Catalog earlier) {
+    public CompletableFuture<Catalog> load(
+            Catalog catalog, Function<CatalogHead, Stream<PageRef>> wanted, Catalog earlier) {
         Known atHand = known.or(earlier::loaded);
         var have = new ArrayList<Page>();
         var lacking = new ArrayList<PageRef>();
@@ -144,9 +142,9 @@ public final class CatalogReader {
     private CompletableFuture<Optional<Catalog>> each(List<PageRef> refs, Consumer<Page> pages) {
         var missing = new ArrayList<PageRef>();
         return Fanout.each(
-                        refs, PAGES_AT_ONCE,
+                        refs,
+                        PAGES_AT_ONCE,
                         ref -> fetch(ref)
-                                
                                 .thenAccept(stored -> stored.ifPresentOrElse(
                                         found -> pages.accept(Page.decode(ref, found.body())), () -> missing.add(ref))))
                 .thenCompose(_ -> missing.isEmpty()
@@ -160,7 +158,8 @@ public final class CatalogReader {
                         context,
                         CatalogHead.KEY,
                         body -> Json.decode(body, CatalogHead.class)
-                                .filter(head -> head.pages().contains(ref)).isPresent(),
+                                .filter(head -> head.pages().contains(ref))
+                                .isPresent(),
                         page::complete)
                 .start(reply -> RetriedReads.get(context, ref.key(), null, reply));
         return page.thenApply(
@@ -186,7 +185,8 @@ public final class CatalogReader {
                             .formatted(seen.head().version(), head.version()),
                     head.recovered() <= seen.head().recovered());
         }
-        var catalog = new Catalog(head, found.tag(), List.of()); if (newest == null || head.version() >= newest.head().version()) {
+        var catalog = new Catalog(head, found.tag(), List.of());
+        if (newest == null || head.version() >= newest.head().version()) {
             newest = catalog;
         }
         return catalog;

@@ -70,7 +70,9 @@ public final class ChangedRows {
     }
 
     public Stream<Row> rows() {
-        return IntStream.range(0, names.size()).boxed().flatMap(number -> RowBytes.parse(names.get(number), packed(number)).stream());
+        return IntStream.range(0, names.size())
+                .boxed()
+                .flatMap(number -> RowBytes.parse(names.get(number), packed(number)).stream());
     }
 
     /** How many rows. */

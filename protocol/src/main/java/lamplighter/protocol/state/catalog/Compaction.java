@@ -84,7 +84,14 @@ public final class Compaction {
         }
     }
 
-    private Compaction(Catalog base, Range family, ChangedRows logged, SortedChanges changes, long unsettled, long version, String id) {
+    private Compaction(
+            Catalog base,
+            Range family,
+            ChangedRows logged,
+            SortedChanges changes,
+            long unsettled,
+            long version,
+            String id) {
         this.family = family;
         this.changes = changes;
         this.version = version;
@@ -94,7 +101,10 @@ public final class Compaction {
         List<Entry> buffered = Lists.newArrayList(Entry.merge(
                 buffer == null ? Collections.emptyIterator() : buffer.entries(family),
                 new SortedChanges(logged).in(family)));
-        long allUnsettled = unsettled + buffered.stream().filter(entry -> entry.has(Entry.HAS_UNSETTLED)).count();
+        long allUnsettled = unsettled
+                + buffered.stream()
+                        .filter(entry -> entry.has(Entry.HAS_UNSETTLED))
+                        .count();
         keepsUnsettled = allUnsettled > 0 && allUnsettled <= pageSize / 4;
         shareOut(buffered, base.head().leavesOf(family));
         chooseLeaves();
@@ -146,7 +156,8 @@ public final class Compaction {
         }
         int end = 0;
         for (int i = 0; i < old.size(); i++) {
-            var range = new Range(old.get(i).from(), i + 1 < old.size() ? old.get(i + 1).from() - 1 : family.to());
+            var range = new Range(
+                    old.get(i).from(), i + 1 < old.size() ? old.get(i + 1).from() - 1 : family.to());
             int start = end;
             while (end < buffered.size() && range.contains(buffered.get(end).position)) {
                 end++;
@@ -157,7 +168,9 @@ public final class Compaction {
 
     private void chooseLeaves() {
         long left = leaves.stream().mapToLong(leaf -> leaf.waiting).sum();
-        for (Leaf leaf : leaves.stream().sorted(Comparator.comparingInt(one -> -one.waiting)).toList()) {
+        for (Leaf leaf : leaves.stream()
+                .sorted(Comparator.comparingInt(one -> -one.waiting))
+                .toList()) {
             leaf.rewritten = left > pageSize;
             left -= leaf.waiting;
         }
@@ -168,6 +181,7 @@ public final class Compaction {
     }
 
     private Iterator<Entry> pruned(Iterator<Entry> entries) {
-        return Iterators.filter(Iterators.transform(entries, entry -> entry.pruned(version)), entry -> entry.packed.length > 0);
+        return Iterators.filter(
+                Iterators.transform(entries, entry -> entry.pruned(version)), entry -> entry.packed.length > 0);
     }
 }

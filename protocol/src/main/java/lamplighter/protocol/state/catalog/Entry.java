@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that one name has at one position. It passes from page to page without their being parsed. */
 final class Entry {
-    static final Comparator<Entry> IN_ORDER = (one, other) ->
-            one.position != other.position ? Long.compare(one.position, other.position) : one.name.compareTo(other.name);
+    static final Comparator<Entry> IN_ORDER = (one, other) -> one.position != other.position
+            ? Long.compare(one.position, other.position)
+            : one.name.compareTo(other.name);
 
     static final int HAS_UNSETTLED = 1;
     static final int HAS_GONE = 2;
@@ -63,7 +64,10 @@ final class Entry {
                     return order < 0 ? older.next() : newer.next();
                 }
                 Entry entry = older.next();
-                return of(entry.position, entry.name, Catalog.overlay(entry.rows(), newer.next().rows()));
+                return of(
+                        entry.position,
+                        entry.name,
+                        Catalog.overlay(entry.rows(), newer.next().rows()));
             }
         };
     }
@@ -85,8 +89,12 @@ final class Entry {
     Entry pruned(long version) {
         return !has(HAS_GONE)
                 ? this
-                : of(position, name, rows().stream()
-                        .filter(row -> !row.isGone() || (isOwn() && version - row.version() < Row.TOMBSTONE_LIFE))
-                        .toList());
+                : of(
+                        position,
+                        name,
+                        rows().stream()
+                                .filter(row ->
+                                        !row.isGone() || (isOwn() && version - row.version() < Row.TOMBSTONE_LIFE))
+                                .toList());
     }
 }

@@ -93,7 +93,9 @@ public final class Page {
 
     /** Each once in its family. */
     public Stream<Row> rows() {
-        return Streams.stream(entries(ref.family())).filter(entry -> entry.isOwn() || Range.SLOTS.contains(entry.position)).flatMap(entry -> entry.rows().stream());
+        return Streams.stream(entries(ref.family()))
+                .filter(entry -> entry.isOwn() || Range.SLOTS.contains(entry.position))
+                .flatMap(entry -> entry.rows().stream());
     }
 
     /** For a page that is kept for long. A collector keeps about twice the room of what is live in its heap. */

@@ -29,7 +29,9 @@ final class PageBuilder {
             index.fixed(body.size(), Integer.BYTES);
         }
         int group = Range.groupOf(entry.position);
-        int which = !startsBlock && group == Range.groupOf(last) ? Page.SAME_GROUP : entry.isOwn() ? Page.OWN_GROUP : Page.OTHER_GROUP;
+        int which = !startsBlock && group == Range.groupOf(last)
+                ? Page.SAME_GROUP
+                : entry.isOwn() ? Page.OWN_GROUP : Page.OTHER_GROUP;
         int dot = Page.endOfLabel(entry.name);
         body.name(entry.name.substring(0, dot));
         body.number(((long) domainAt.computeIfAbsent(entry.name.substring(dot), this::addDomain) << 2) | which);
@@ -54,7 +56,8 @@ final class PageBuilder {
         body.fixed(domainsAt, Integer.BYTES);
         body.fixed(size, Integer.BYTES);
         body.fixed(0, Integer.BYTES);
-        return Page.sealing(new PageRef(ref.isLeaf(), ref.from(), ref.version(), ref.id(), 0, unsettled), body.toBytes());
+        return Page.sealing(
+                new PageRef(ref.isLeaf(), ref.from(), ref.version(), ref.id(), 0, unsettled), body.toBytes());
     }
 
     private int addDomain(String domain) {

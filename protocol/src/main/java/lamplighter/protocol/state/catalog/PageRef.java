@@ -28,7 +28,9 @@ public record PageRef(boolean isLeaf, long from, long version, String id, int ta
 
     /** Empty if the key is not a page's. */
     public static Optional<Long> versionOf(String key) {
-        return key.startsWith(PREFIX) ? named(key.substring(PREFIX.length()) + "-0").map(PageRef::version) : Optional.empty();
+        return key.startsWith(PREFIX)
+                ? named(key.substring(PREFIX.length()) + "-0").map(PageRef::version)
+                : Optional.empty();
     }
 
     public Range family() {

@@ -57,7 +57,9 @@ public record Range(long from, long to) {
     static long[] positionsOf(Row row) {
         long own = positionOf(row.name());
         long inSlot = ofSlot(row.slot()).from | (own & HASH);
-        long inApp = row instanceof HostRow host && !host.app().equals(host.name()) ? ofName(host.app()).from | (own & HASH) : own;
+        long inApp = row instanceof HostRow host && !host.app().equals(host.name())
+                ? ofName(host.app()).from | (own & HASH)
+                : own;
         return own == inApp ? new long[] {own, inSlot} : new long[] {own, inSlot, inApp};
     }
 

@@ -8,13 +8,16 @@ import lamplighter.protocol.kernel.time.StoreTime;
  * The next version of the catalog, worked out but not yet written. Its rows are appended to the log. Rows leave the log once pages
  * have them, but for the last few hundred, by which readers see what has changed, and tell one history from another.
  */
-public record Revision(CatalogHead base, ChangedRows changed, Totals totals, SlotCounts counts, String write, StoreTime now) {
+public record Revision(
+        CatalogHead base, ChangedRows changed, Totals totals, SlotCounts counts, String write, StoreTime now) {
     private static final int LEAST_LOG = 32;
 
-/** The numbers in the head that a change may alter. */
+    /** The numbers in the head that a change may alter. */
     public record Totals(int slotLimit, boolean splitting, long apps, long mark) {
-/** For a catalog that is written afresh. */
-public Totals(int slotLimit, long apps) { this(slotLimit, false, apps, 0); }
+        /** For a catalog that is written afresh. */
+        public Totals(int slotLimit, long apps) {
+            this(slotLimit, false, apps, 0);
+        }
 
         public static Totals of(CatalogHead head) {
             return new Totals(head.slotLimit(), head.splitting(), head.apps(), head.mark());
@@ -38,7 +41,9 @@ public Totals(int slotLimit, long apps) { this(slotLimit, false, apps, 0); }
     }
 
     private long unpaged(List<PageRef> pages) {
-        return base.loggedAfter(CatalogHead.versionOf(pages)).stream().filter(this::stays).count();
+        return base.loggedAfter(CatalogHead.versionOf(pages)).stream()
+                .filter(this::stays)
+                .count();
     }
 
     private boolean stays(Row logged) {
@@ -63,13 +68,18 @@ public Totals(int slotLimit, long apps) { this(slotLimit, false, apps, 0); }
                 version(),
                 base.writesWith(write),
                 base.recovered(),
-                totals.slotLimit(), totals.splitting(),
+                totals.slotLimit(),
+                totals.splitting(),
                 base.pageSize(),
                 totals.apps(),
                 counts,
                 totals.mark(),
                 pages,
-                skipped > 0 ? version() : Math.max(base.since(), leaving == 0 ? 0 : log.get(leaving - 1).version()),
+                skipped > 0
+                        ? version()
+                        : Math.max(
+                                base.since(),
+                                leaving == 0 ? 0 : log.get(leaving - 1).version()),
                 log.subList(leaving, log.size()),
                 0,
                 changed.unsettled() > 0 ? base.movesWith(now) : base.moves());

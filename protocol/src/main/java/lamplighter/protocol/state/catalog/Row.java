@@ -1,12 +1,10 @@
 package lamplighter.protocol.state.catalog;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.List;
-
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One fact of the catalog, about a hostname or an app. A row's key includes all that decides its positions. So a row

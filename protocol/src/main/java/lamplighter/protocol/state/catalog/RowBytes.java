@@ -46,7 +46,12 @@ final class RowBytes {
             switch (rows.get(i)) {
                 case AppRow app -> pack(app, out);
                 case HostRow host ->
-                    pack(host, i > 0 && rows.get(i - 1).slot() == host.slot() && rows.get(i - 1).version() == host.version(), out);
+                    pack(
+                            host,
+                            i > 0
+                                    && rows.get(i - 1).slot() == host.slot()
+                                    && rows.get(i - 1).version() == host.version(),
+                            out);
             }
         }
         return out.toBytes();
@@ -58,7 +63,10 @@ final class RowBytes {
         while (in.hasMore()) {
             int flags = in.smallNumber();
             Enum<?> status = STATUSES.get(flags & STATUS);
-            rows.add(status instanceof AppRow.Status ofApp ? app(name, ofApp, flags, in) : host(name, (HostRow.Status) status, flags, in, rows));
+            rows.add(
+                    status instanceof AppRow.Status ofApp
+                            ? app(name, ofApp, flags, in)
+                            : host(name, (HostRow.Status) status, flags, in, rows));
         }
         return rows;
     }

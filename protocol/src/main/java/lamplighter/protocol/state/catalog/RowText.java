@@ -1,8 +1,5 @@
 package lamplighter.protocol.state.catalog;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.StringJoiner;
 import lamplighter.protocol.kernel.Names;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;

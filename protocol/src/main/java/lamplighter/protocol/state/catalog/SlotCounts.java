@@ -77,9 +77,11 @@ public final class SlotCounts {
         return slot < slots() ? counts[2 * slot + 1] : 0;
     }
 
-    public long apps() { return IntStream.range(0, slots()).mapToLong(this::appsIn).sum(); }
+    public long apps() {
+        return IntStream.range(0, slots()).mapToLong(this::appsIn).sum();
+    }
 
-public long hostnames() {
+    public long hostnames() {
         return IntStream.range(0, slots()).mapToLong(this::hostnamesIn).sum();
     }
 

@@ -1,15 +1,10 @@
 package lamplighter.protocol.state.catalog;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.jspecify.annotations.Nullable;
@@ -30,19 +25,15 @@ public final class SlotRows {
     /** How long it waits otherwise. */
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(10);
 
-    
-
     private final Context context;
     private final CatalogReader reader;
-    
+
     private LocalTick checked = LocalTick.LONG_AGO;
     private @Nullable Catalog newest;
     private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
 
     /** @param version of the catalog that they come from */
     public record Hostnames(long version, List<Mapping> granted) {}
-
-    
 
     public SlotRows(Context context) {
         this.context = context;
@@ -75,7 +66,8 @@ public final class SlotRows {
     private void answerAfterRefresh(Set<Integer> slots, CompletableFuture<Hostnames> answer) {
         if (refresh.isDone()) {
             List<Range> ranges = slots.stream().sorted().map(Range::ofSlot).toList();
-            refresh = head().thenCompose(catalog -> reader.pages(catalog, ranges, Objects.requireNonNullElse(newest, catalog)))
+            refresh = head().thenCompose(
+                            catalog -> reader.pages(catalog, ranges, Objects.requireNonNullElse(newest, catalog)))
                     .thenAccept(catalog -> newest = catalog);
         }
         var _ = refresh.whenComplete((_, failure) -> {
@@ -107,6 +99,4 @@ public final class SlotRows {
             return catalog;
         });
     }
-
-    
 }

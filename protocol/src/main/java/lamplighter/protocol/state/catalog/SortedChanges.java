@@ -72,7 +72,11 @@ final class SortedChanges {
             together = Arrays.equals(positions, Range.positionsOf(rows.get(i)));
         }
         if (!together) {
-            positions = rows.stream().map(Range::positionsOf).flatMapToLong(Arrays::stream).distinct().toArray();
+            positions = rows.stream()
+                    .map(Range::positionsOf)
+                    .flatMapToLong(Arrays::stream)
+                    .distinct()
+                    .toArray();
         }
         plain.set(number, together && Entry.flagsOf(rows) == 0);
         keys = Longs.ensureCapacity(keys, size + positions.length, size / 4);

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.catalog.SlotRows;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +25,6 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.HostRow;
-import lamplighter.protocol.state.catalog.Page;
 import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
@@ -51,8 +52,10 @@ class GrowingCatalogTest {
         for (int step = 0; step < 150; step++) {
             String hostname = "h" + random.nextInt(600) + ".test";
             if (!apps.containsKey(hostname) || random.nextInt(3) == 0) {
-                List<Assignment> some = random.ints(random.nextInt(8) == 0 ? 80 : 2, 0, 600).distinct()
-                        .mapToObj(n -> new Assignment("h" + n + ".test", n % 3 == 0 ? "Large" : "app" + random.nextInt(300)))
+                List<Assignment> some = random.ints(random.nextInt(8) == 0 ? 80 : 2, 0, 600)
+                        .distinct()
+                        .mapToObj(n ->
+                                new Assignment("h" + n + ".test", n % 3 == 0 ? "Large" : "app" + random.nextInt(300)))
                         .toList();
                 small.world.await(small.changes.add(some, true, Progress.NONE));
                 some.forEach(one -> apps.put(one.hostname(), one.app()));
@@ -65,47 +68,79 @@ class GrowingCatalogTest {
                 apps.values().removeIf(app::equals);
             }
             small.world.runFor(Duration.ofMillis(random.nextInt(10) == 0 ? 3000 : 0));
-            assertHolds(small.world.await(new CatalogReader(small.context).read(List.of(Range.NAMES, Range.SLOTS))), apps);
+            assertHolds(
+                    small.world.await(new CatalogReader(small.context).read(List.of(Range.NAMES, Range.SLOTS))), apps);
         }
         small.world.runFor(Duration.ofSeconds(2));
 
-        assertThat(follower.view().hosts().collect(Collectors.toMap(HostRow::name, HostRow::app))).isEqualTo(apps);
+        assertThat(follower.view().hosts().collect(Collectors.toMap(HostRow::name, HostRow::app)))
+                .isEqualTo(apps);
         assertThat(small.head().pages()).hasSizeGreaterThan(8);
     }
 
+    private long pageCalls(Runnable work) {
+        world.await(cluster.changes.tidied());
+world.takeCalls(); work.run();
+        return world.takeCalls().stream().filter(call -> call.key().startsWith(PageRef.PREFIX)).count();
+    }
+
     private static void assertHolds(Catalog catalog, TreeMap<String, String> apps) {
-        assertThat(catalog.hosts().collect(Collectors.toMap(HostRow::name, HostRow::app))).isEqualTo(apps);
-        apps.forEach((hostname, app) -> assertThat(catalog.lookup(hostname).app().name()).isEqualTo(app));
+        assertThat(catalog.hosts().collect(Collectors.toMap(HostRow::name, HostRow::app)))
+                .isEqualTo(apps);
+        apps.forEach((hostname, app) ->
+                assertThat(catalog.lookup(hostname).app().name()).isEqualTo(app));
         assertThat(catalog.hostsOf("Large").stream().map(HostRow::name).toList())
-                .isEqualTo(apps.keySet().stream().filter(hostname -> apps.get(hostname).equals("Large")).toList());
+                .isEqualTo(apps.keySet().stream()
+                        .filter(hostname -> apps.get(hostname).equals("Large"))
+                        .toList());
         assertThat(catalog.unsettled()).isEmpty();
-        var bySlot = catalog.rows().filter(row -> !row.isGone()).sorted(Row.BY_KEY).collect(Collectors.groupingBy(Row::slot));
+        var bySlot = catalog.rows()
+                .filter(row -> !row.isGone())
+                .sorted(Row.BY_KEY)
+                .collect(Collectors.groupingBy(Row::slot));
         for (int slot = 0; slot < SLOTS; slot++) {
             List<Row> rows = bySlot.getOrDefault(slot, List.of());
             assertThat(catalog.rowsOfSlots(Set.of(slot))).isEqualTo(rows);
-            assertThat(catalog.head().counts().hostnamesIn(slot)).isEqualTo(HostRow.among(rows).size());
-            assertThat(catalog.head().counts().appsIn(slot)).isEqualTo(rows.stream().filter(AppRow.class::isInstance).count());
+            assertThat(catalog.head().counts().hostnamesIn(slot))
+                    .isEqualTo(HostRow.among(rows).size());
+            assertThat(catalog.head().counts().appsIn(slot))
+                    .isEqualTo(rows.stream().filter(AppRow.class::isInstance).count());
         }
     }
 
     @Test
     void evenTheRowsOfOneAppInOneSlotSplit() {
-        cluster.add(IntStream.range(0, 3000).mapToObj(n -> new Assignment(n + ".shop.test", "shop")).toList());
+        cluster.add(IntStream.range(0, 3000)
+                .mapToObj(n -> new Assignment(n + ".shop.test", "shop"))
+                .toList());
 
-        assertThat(cluster.head().pages()).allSatisfy(page -> assertThat(world.body(page.key())).hasSizeLessThan(30 * PAGE_SIZE));
+        assertThat(cluster.head().pages())
+                .allSatisfy(page -> assertThat(world.body(page.key())).hasSizeLessThan(30 * PAGE_SIZE));
         assertThat(cluster.explain("2999.shop.test").app().name()).isEqualTo("shop");
         assertThat(world.await(cluster.changes.deleteApp("shop"))).isEqualTo(3000);
     }
 
     @Test
     void anAppOfOverAMillionHostnamesIsRefusedWhole() {
-        List<Assignment> file = Lists.transform(IntStream.rangeClosed(0, 1_000_000).boxed().toList(), n -> new Assignment(n + ".test", "shop"));
+        List<Assignment> file = Lists.transform(
+                IntStream.rangeClosed(0, 1_000_000).boxed().toList(), n -> new Assignment(n + ".test", "shop"));
         long version = cluster.head().version();
 
         assertThatThrownBy(() -> cluster.add(file)).hasMessageContaining("no room");
-        assertThatThrownBy(() -> world.await(cluster.changes.preview(file, Permits.naming(false)))).hasMessageContaining("no room");
+        assertThatThrownBy(() -> world.await(cluster.changes.preview(file, Permits.naming(false))))
+                .hasMessageContaining("no room");
 
         assertThat(cluster.head().version()).isEqualTo(version);
+    }
+
+    @Test
+    void aBoxReadsOnlyThePagesOfItsSlots() {
+        cluster.add(TestCluster.numbered("a", 4000));
+        var rows = new SlotRows(world.context("box"));
+
+        long calls = pageCalls(() -> assertThat(world.await(rows.read(Set.of(3))).granted()).hasSize(4000 / SLOTS));
+
+        assertThat(calls).isLessThanOrEqualTo(cluster.head().leavesOf(Range.SLOTS).size() / SLOTS + 3);
     }
 
     @Test
@@ -115,14 +150,16 @@ class GrowingCatalogTest {
         assertThat(cluster.head().pages()).hasSizeGreaterThan(400);
 
         assertThat(pageCalls(() -> cluster.add("one.test", null))).isLessThanOrEqualTo(8);
-        assertThat(pageCalls(() -> assertThat(cluster.status().hostnames()).isEqualTo(10_001))).isLessThanOrEqualTo(10);
+        assertThat(pageCalls(() -> assertThat(cluster.status().hostnames()).isEqualTo(10_001)))
+                .isLessThanOrEqualTo(10);
     }
 
     @Test
     void theStatusCountsDarkHostnamesThatItDoesNotRead() {
         cluster.add(TestCluster.numbered("a", 50_000));
 
-        long calls = pageCalls(() -> assertThat(cluster.status().darkHostnames()).isEqualTo(50_000));
+        long calls =
+                pageCalls(() -> assertThat(cluster.status().darkHostnames()).isEqualTo(50_000));
 
         assertThat(calls).isLessThan(cluster.head().pages().size() / 3);
     }
@@ -153,12 +190,16 @@ class GrowingCatalogTest {
             cluster.add(TestCluster.numbered("b" + names.size() + "-", 100));
         } while (from != null);
 
-        assertThat(names).doesNotHaveDuplicates().filteredOn(name -> name.startsWith("a")).hasSize(1000);
+        assertThat(names)
+                .doesNotHaveDuplicates()
+                .filteredOn(name -> name.startsWith("a"))
+                .hasSize(1000);
     }
 
     @Test
     void rivalStreamsOfChangesLoseNone() {
-        var changes = List.of(cluster.changes, new HostChanges(world.context("rival")), new HostChanges(world.context("third")));
+        var changes = List.of(
+                cluster.changes, new HostChanges(world.context("rival")), new HostChanges(world.context("third")));
         var made = new ArrayList<CompletableFuture<?>>();
         for (Assignment one : TestCluster.numbered("a", 900)) {
             made.add(changes.get(made.size() % 3).add(List.of(one), false, Progress.NONE));
@@ -177,7 +218,9 @@ class GrowingCatalogTest {
         cluster.add(all);
         all.subList(0, 40).forEach(one -> world.await(cluster.changes.deleteApp(one.hostname())));
         world.runFor(Duration.ofSeconds(2));
-        world.keys(PageRef.PREFIX).stream().filter(key -> key.matches(PageRef.PREFIX + kinds + "-.*")).forEach(world::erase);
+        world.keys(PageRef.PREFIX).stream()
+                .filter(key -> key.matches(PageRef.PREFIX + kinds + "-.*"))
+                .forEach(world::erase);
 
         cluster.recover();
 

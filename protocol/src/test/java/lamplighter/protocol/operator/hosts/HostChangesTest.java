@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.operator.Orders;
+
+import lamplighter.protocol.state.catalog.CatalogFollower;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,26 +123,26 @@ class HostChangesTest {
     }
 
     @Test
-    void aCommitInAStreamReadsAllThatItNeedsAtOnce() {
-        cluster.add(TestCluster.numbered("a", 3000));
-        world.await(cluster.changes.tidied());
-        cluster.add(TestCluster.numbered("b", 512));
+    void aCommitOnAnEdgeReadsAllThatItNeedsAtOnce() {
+        cluster.add(TestCluster.numbered("a", 30_000));
+        var edge = world.context("edge");
+        var follower = new CatalogFollower(world.context("follower"), () -> {});
+        follower.start();
+        var changes = new HostChanges(edge, new Orders(edge), follower::page);
         world.runFor(Duration.ofSeconds(5));
-        cluster.add("first.example", null);
         world.takeCalls();
-
         world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "no read is answered"));
-        var addition = cluster.changes.add(List.of(new Assignment("second.example", null)), false, Progress.NONE);
+
+        var addition = changes.add(List.of(new Assignment("second.example", null)), false, Progress.NONE);
         world.runFor(Duration.ofSeconds(1));
 
         assertThat(world.takeCalls())
-                .filteredOn(call -> call.kind().equals("get"))
+                .filteredOn(call -> call.machine().equals("edge"))
                 .extracting(TestWorld.Call::key)
-                .contains(RosterHead.KEY, CatalogHead.KEY)
-                .as("the pages do not wait for the head")
-                .anyMatch(key -> key.startsWith(PageRef.PREFIX));
+                .contains(RosterHead.KEY, CatalogHead.KEY);
         world.failWith(null);
         assertThat(world.await(addition).added()).isOne();
+        assertThat(world.takeCalls()).as("it has the pages").noneMatch(call -> call.key().startsWith(PageRef.PREFIX));
     }
 
     @Test

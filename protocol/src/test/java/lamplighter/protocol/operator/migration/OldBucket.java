@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.migration;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -41,7 +39,7 @@ import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.HostRow;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.ClusterBucket;

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.status;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +29,7 @@ import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.SlotLoad;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.binding.Binding;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.ToBox;

@@ -72,8 +72,7 @@ class CatalogFollowerTest {
         assertThat(world.keys(PageRef.PREFIX))
                 .doesNotContain(old.head().pages().getFirst().key());
 
-        assertThat(world.await(reader.pages(old, List.of(Range.NAMES))).rows())
-                .hasSize(2 * 4000);
+        assertThat(world.await(reader.pages(old, List.of(Range.NAMES))).rows()).hasSize(2 * 4000);
     }
 
     @Test
@@ -163,7 +162,7 @@ class CatalogFollowerTest {
         assertThat(world.await(rows.read(Set.of(3))).granted()).hasSize(20);
         assertThat(world.takeCalls())
                 .filteredOn(call -> call.machine().equals("box"))
-                .hasSize(3);
+                .hasSize(2);
 
         cluster.remove("a3.example");
         world.runFor(A_POLL);

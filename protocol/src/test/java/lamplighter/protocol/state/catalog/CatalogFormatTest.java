@@ -1,25 +1,19 @@
 package lamplighter.protocol.state.catalog;
 
-import java.util.Iterator;
-
-import java.util.Comparator;
-
-import java.util.Base64;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
@@ -49,8 +43,9 @@ class CatalogFormatTest {
     @Test
     void thePageHash() {
         assertThat(Stream.of("a", "shop.example.com", "*.example.com", "xn--bcher-kva.example", "Shop")
-                        .map(name -> Long.toHexString(Range.positionOf(name)))).containsExactly("HASHES");
-assertThat(Range.ofSlot(255)).isEqualTo(new Range(0x4000_00ff_0000_0000L, 0x4000_00ff_ffff_ffffL));
+                        .map(name -> Long.toHexString(Range.positionOf(name))))
+                .containsExactly("17ca70aab766e149","3fd00805c7967de1","119b2dec544fc3d","2ae22b4c20f13fa3","182efee6f2c58bff");
+        assertThat(Range.ofSlot(255)).isEqualTo(new Range(0x4000_00ff_0000_0000L, 0x4000_00ff_ffff_ffffL));
     }
 
     @Test
@@ -63,16 +58,30 @@ assertThat(Range.ofSlot(255)).isEqualTo(new Range(0x4000_00ff_0000_0000L, 0x4000
 
     @Test
     void aPage() {
-assertThat(Base64.getEncoder().encodeToString(encode(ROWS))).isEqualTo("PAGE"); }
+        assertThat(Base64.getEncoder().encodeToString(encode(ROWS))).isEqualTo("Y2F0YWxvZy9wYWdlcy8xLTctMTItMDBmZgoCk28ALScDDAN4DxBIAQwEApNvAsaYkMgDHCcDDAN4DxADeA8QKWVjqqqqqqqqqqqqqqqqqqqqqgMJBQoK6AcKCfCAYGYjAVPMBQAeT15JlSMiZgAAABoAAABaAAAAAw3D+hM=");
+    }
 
     @Test
     void theHead() {
         var counts = new SlotCounts.Tally(SlotCounts.NONE);
-ROWS.forEach(row -> counts.replace(null, row));
-var head = new CatalogHead(
-                13, List.of("aa", "bb"), 2, 16384, false, 64, 3, counts.counts(), 7, List.of(REF), 11, ROWS.subList(0, 1), 500, new TreeMap<>());
+        ROWS.forEach(row -> counts.replace(null, row));
+        var head = new CatalogHead(
+                13,
+                List.of("aa", "bb"),
+                2,
+                16384,
+                false,
+                64,
+                3,
+                counts.counts(),
+                7,
+                List.of(REF),
+                11,
+                ROWS.subList(0, 1),
+                500,
+                new TreeMap<>());
         String stored = """
-                {"version":13,"writes":["aa","bb"],"recovered":2,"slotLimit":16384,"splitting":false,"pageSize":64,"apps":3,"counts":"COUNTS","mark":7,\
+                {"version":13,"writes":["aa","bb"],"recovered":2,"slotLimit":16384,"splitting":false,"pageSize":64,"apps":3,"counts":"eJxjYAABRkYgZgAAABkABA==","mark":7,\
                 "pages":["1-7-12-00ff-ab-u"],"since":11,"log":["www.shop.example A shop 3 12"],"reservedMillis":500}\
                 """;
 
@@ -87,8 +96,10 @@ var head = new CatalogHead(
         Entry own = Entry.of(positions[0], gone.name(), List.of(gone));
 
         assertThat(own.pruned(5).rows()).containsExactly(gone);
-        assertThat(Entry.of(positions[1], gone.name(), List.of(gone)).pruned(5).rows()).isEmpty();
-        assertThat(Entry.of(positions[2], gone.name(), List.of(gone)).pruned(5).rows()).isEmpty();
+        assertThat(Entry.of(positions[1], gone.name(), List.of(gone)).pruned(5).rows())
+                .isEmpty();
+        assertThat(Entry.of(positions[2], gone.name(), List.of(gone)).pruned(5).rows())
+                .isEmpty();
         assertThat(own.pruned(5 + Row.TOMBSTONE_LIFE).rows()).isEmpty();
     }
 
@@ -117,7 +128,7 @@ var head = new CatalogHead(
         Page page = Page.decode(REF, encode(rows));
 
         for (String name : asked) {
-            assertThat(page.named(name))
+            assertThat(page.rowsAt(Range.positionOf(name), name))
                     .isEqualTo(
                             rows.stream().filter(row -> row.name().equals(name)).toList());
         }
@@ -133,7 +144,11 @@ var head = new CatalogHead(
 
         Page folded = Page.decode(REF, encode(Entry.merge(older.entries(Range.NAMES), entries(rowsOf(changed, 2)))));
 
-        assertThat(folded.rows()).containsExactlyElementsOf(expected.stream().sorted(Comparator.comparingLong(row -> Range.positionOf(row.name()))).toList()); }
+        assertThat(folded.rows())
+                .containsExactlyElementsOf(expected.stream()
+                        .sorted(Comparator.comparingLong(row -> Range.positionOf(row.name())))
+                        .toList());
+    }
 
     private static Iterator<Entry> entries(List<Row> rows) {
         return new SortedChanges(ChangedRows.of(rows)).in(Range.NAMES);

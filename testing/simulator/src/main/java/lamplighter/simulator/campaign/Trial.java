@@ -104,7 +104,8 @@ public final class Trial {
         rest.install();
         fleet.setWorkload(someWorkload());
         // With small pages, a few apps make the catalog compact and split as millions would.
-        fleet.makeCluster(fleet.spec().hostnames() < 1000 && fleet.spec().boxes() % 2 == 0 ? 8 : CatalogHead.USUAL_PAGE_SIZE);
+        fleet.makeCluster(
+                fleet.spec().hostnames() < 1000 && fleet.spec().boxes() % 2 == 0 ? 8 : CatalogHead.USUAL_PAGE_SIZE);
         fleet.importHostnames();
         if (random.chance(0.3)) {
             fleet.setLargestState(SavedState.MAX_BYTES);

@@ -1,7 +1,5 @@
 package lamplighter.simulator.check;
 
-import lamplighter.protocol.state.catalog.Range;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -18,7 +16,7 @@ import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.catalog.Page;
-import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import org.jspecify.annotations.Nullable;
@@ -108,8 +106,10 @@ public final class TrueCatalog {
     private SortedMap<String, List<Row>> advanceTo(CatalogHead head) {
         var before = new TreeMap<String, List<Row>>();
         Stream<Row> stored = head.pages().reversed().stream()
-                .filter(ref -> head.since() > version && ref.version() > version && ref.family().equals(Range.NAMES))
-.flatMap(ref -> Page.decode(ref, bodyOf(ref.key())).rows());
+                .filter(ref -> head.since() > version
+                        && ref.version() > version
+                        && ref.family().equals(Range.NAMES))
+                .flatMap(ref -> Page.decode(ref, bodyOf(ref.key())).rows());
         Stream.concat(stored, head.log().stream())
                 .filter(row -> row.version() > version)
                 .forEach(row -> {

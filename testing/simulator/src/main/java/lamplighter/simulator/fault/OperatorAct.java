@@ -18,9 +18,9 @@ public enum OperatorAct implements Fault {
     SET_REBALANCE,
     SET_ORPHAN_WAIT,
     SET_RETRY_READS,
-/** Edges then split the slots. */
-RAISE_SLOTS,
-/** On a bucket that has no damage. */
+    /** Edges then split the slots. */
+    RAISE_SLOTS,
+    /** On a bucket that has no damage. */
     NEEDLESS_RECOVER,
     /** A backup is made while apps move and change, and is later restored over the running fleet. */
     BACKUP_AND_RESTORE;
@@ -71,7 +71,7 @@ RAISE_SLOTS,
             case SET_RETRY_READS ->
                 meddle(schedule, operator.set("retry-reads", old -> old.withRetryReads(!old.retryReads())));
             case RAISE_SLOTS -> meddle(schedule, operator.raiseSlotLimit(random.oneOf(List.of(4, 24, 200))));
-case BACKUP_AND_RESTORE ->
+            case BACKUP_AND_RESTORE ->
                 backUp(schedule, folder -> operator.restore(folder, command -> meddle(schedule, command)));
             case NEEDLESS_RECOVER -> operator.recover(command -> meddle(schedule, command));
         }

@@ -1,7 +1,5 @@
 package lamplighter.simulator.fleet;
 
-import lamplighter.protocol.operator.apps.SlotSplit;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.operator.Orders;
+import lamplighter.protocol.operator.apps.SlotSplit;
 import lamplighter.protocol.operator.hosts.CatalogMaintenance;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.routing.ControlPlane;
@@ -166,7 +165,7 @@ public final class EdgeMachine extends Machine {
         process.execute(control::start);
         changes = new HostChanges(context, new Orders(context, control::tellOwner), control.catalog()::page);
         process.execute(new CatalogMaintenance(context, control.catalog(), changes)::start);
-process.execute(new SlotSplit(context, control.catalog(), changes)::start);
+        process.execute(new SlotSplit(context, control.catalog(), changes)::start);
     }
 
     private final class Upstreams implements ControlPlane.Upstreams {

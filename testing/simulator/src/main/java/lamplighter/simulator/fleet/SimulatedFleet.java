@@ -1,7 +1,5 @@
 package lamplighter.simulator.fleet;
 
-import lamplighter.protocol.state.catalog.CatalogHead;
-
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -13,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Decoder;
 import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.kernel.World;
@@ -57,9 +56,11 @@ public final class SimulatedFleet {
         startEdges();
     }
 
-    public void makeCluster() { makeCluster(CatalogHead.USUAL_PAGE_SIZE); }
+    public void makeCluster() {
+        makeCluster(CatalogHead.USUAL_PAGE_SIZE);
+    }
 
-public void makeCluster(int catalogPageSize) {
+    public void makeCluster(int catalogPageSize) {
         operator.insist(() -> operator.init(spec.slots(), catalogPageSize));
         operator.insist(() -> operator.set(spec.settings().toString(), _ -> spec.settings()));
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.Traffic;
 import org.junit.jupiter.api.Test;
