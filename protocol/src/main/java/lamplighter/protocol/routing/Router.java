@@ -7,8 +7,8 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.catalog.Catalog;
+import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.link.Refusal;
@@ -146,7 +146,13 @@ public final class Router implements Routing {
         }
         long generation = app.generation(route.generation(), route.claims());
         return new Decision.Forward(
-                new Route(hostname, app.ref(), app.slot(), route.generation(), generation, view.head().version()),
+                new Route(
+                        hostname,
+                        app.ref(),
+                        app.slot(),
+                        route.generation(),
+                        generation,
+                        view.head().version()),
                 route.session().member);
     }
 

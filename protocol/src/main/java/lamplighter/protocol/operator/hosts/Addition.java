@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.operator.Progress;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.packed.HashIndex;
 import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;

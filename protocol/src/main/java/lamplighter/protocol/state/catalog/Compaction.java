@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +70,14 @@ public final class Compaction {
                     if (!isFirst && !entries.hasNext()) {
                         return endOfData();
                     }
-                    var next = new PageBuilder(true, isFirst ? range.from() : entries.peek().position, version, id);
+                    var next = new PageBuilder(
+                            true,
+                            isFirst ? range.from() : Objects.requireNonNull(entries.peek()).position,
+                            version,
+                            id);
                     isFirst = false;
-                    while (entries.hasNext() && !next.isFullBefore(entries.peek(), each)) {
-                        next.add(entries.next());
+                    while (entries.hasNext() && !next.isFullBefore(Objects.requireNonNull(entries.peek()), each)) {
+                        next.add(Objects.requireNonNull(entries.next()));
                     }
                     return next.finish();
                 }

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one name has at one position. It passes from page to page without their being parsed. */
@@ -63,11 +64,13 @@ final class Entry {
                 if (order != 0) {
                     return order < 0 ? older.next() : newer.next();
                 }
-                Entry entry = older.next();
+                Entry entry = Objects.requireNonNull(older.next());
                 return of(
                         entry.position,
                         entry.name,
-                        Catalog.overlay(entry.rows(), newer.next().rows()));
+                        Catalog.overlay(
+                                entry.rows(),
+                                Objects.requireNonNull(newer.next()).rows()));
             }
         };
     }

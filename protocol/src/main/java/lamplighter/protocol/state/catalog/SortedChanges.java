@@ -46,7 +46,7 @@ final class SortedChanges {
         return Iterators.concat(new AbstractIterator<Iterator<Entry>>() {
             private int next = start(range);
 
-            /** The next keys that differ only in their numbers. */
+            // The next keys that differ only in their numbers.
             @Override
             protected @Nullable Iterator<Entry> computeNext() {
                 if (next == end) {

@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.catalog.SlotRows;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +26,7 @@ import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.catalog.SlotRows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,8 +79,11 @@ class GrowingCatalogTest {
 
     private long pageCalls(Runnable work) {
         world.await(cluster.changes.tidied());
-world.takeCalls(); work.run();
-        return world.takeCalls().stream().filter(call -> call.key().startsWith(PageRef.PREFIX)).count();
+        world.takeCalls();
+        work.run();
+        return world.takeCalls().stream()
+                .filter(call -> call.key().startsWith(PageRef.PREFIX))
+                .count();
     }
 
     private static void assertHolds(Catalog catalog, TreeMap<String, String> apps) {
@@ -138,9 +140,11 @@ world.takeCalls(); work.run();
         cluster.add(TestCluster.numbered("a", 4000));
         var rows = new SlotRows(world.context("box"));
 
-        long calls = pageCalls(() -> assertThat(world.await(rows.read(Set.of(3))).granted()).hasSize(4000 / SLOTS));
+        long calls = pageCalls(
+                () -> assertThat(world.await(rows.read(Set.of(3))).granted()).hasSize(4000 / SLOTS));
 
-        assertThat(calls).isLessThanOrEqualTo(cluster.head().leavesOf(Range.SLOTS).size() / SLOTS + 3);
+        assertThat(calls)
+                .isLessThanOrEqualTo(cluster.head().leavesOf(Range.SLOTS).size() / SLOTS + 3);
     }
 
     @Test

@@ -1,9 +1,5 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.operator.Orders;
-
-import lamplighter.protocol.state.catalog.CatalogFollower;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,10 +12,12 @@ import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.bucket.Failure;
+import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.PageRef;
@@ -142,7 +140,9 @@ class HostChangesTest {
                 .contains(RosterHead.KEY, CatalogHead.KEY);
         world.failWith(null);
         assertThat(world.await(addition).added()).isOne();
-        assertThat(world.takeCalls()).as("it has the pages").noneMatch(call -> call.key().startsWith(PageRef.PREFIX));
+        assertThat(world.takeCalls())
+                .as("it has the pages")
+                .noneMatch(call -> call.key().startsWith(PageRef.PREFIX));
     }
 
     @Test

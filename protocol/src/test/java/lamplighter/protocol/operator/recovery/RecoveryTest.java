@@ -379,6 +379,8 @@ class RecoveryTest {
     @Test
     void generationsRiseThoughTheStoresClockSteppedBackAndTheBucketWasEmptied() {
         world.setClockStep(Duration.ofMinutes(10));
+        world.runFor(Duration.ofSeconds(20)); // A box that meets the step and the halt together vouches for nothing.
+
         cluster.recover();
         for (int i = 0; i < 3; i++) {
             cluster.remove(HOSTNAME);

@@ -44,7 +44,12 @@ class CatalogFormatTest {
     void thePageHash() {
         assertThat(Stream.of("a", "shop.example.com", "*.example.com", "xn--bcher-kva.example", "Shop")
                         .map(name -> Long.toHexString(Range.positionOf(name))))
-                .containsExactly("17ca70aab766e149","3fd00805c7967de1","119b2dec544fc3d","2ae22b4c20f13fa3","182efee6f2c58bff");
+                .containsExactly(
+                        "17ca70aab766e149",
+                        "3fd00805c7967de1",
+                        "119b2dec544fc3d",
+                        "2ae22b4c20f13fa3",
+                        "182efee6f2c58bff");
         assertThat(Range.ofSlot(255)).isEqualTo(new Range(0x4000_00ff_0000_0000L, 0x4000_00ff_ffff_ffffL));
     }
 
@@ -58,7 +63,9 @@ class CatalogFormatTest {
 
     @Test
     void aPage() {
-        assertThat(Base64.getEncoder().encodeToString(encode(ROWS))).isEqualTo("Y2F0YWxvZy9wYWdlcy8xLTctMTItMDBmZgoCk28ALScDDAN4DxBIAQwEApNvAsaYkMgDHCcDDAN4DxADeA8QKWVjqqqqqqqqqqqqqqqqqqqqqgMJBQoK6AcKCfCAYGYjAVPMBQAeT15JlSMiZgAAABoAAABaAAAAAw3D+hM=");
+        assertThat(Base64.getEncoder().encodeToString(encode(ROWS)))
+                .isEqualTo(
+                        "Y2F0YWxvZy9wYWdlcy8xLTctMTItMDBmZgoCk28ALScDDAN4DxBIAQwEApNvAsaYkMgDHCcDDAN4DxADeA8QKWVjqqqqqqqqqqqqqqqqqqqqqgMJBQoK6AcKCfCAYGYjAVPMBQAeT15JlSMiZgAAABoAAABaAAAAAw3D+hM=");
     }
 
     @Test

@@ -16,6 +16,7 @@ import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.catalog.Row;
@@ -111,6 +112,7 @@ final class BystandersUndisturbed extends Checker {
                 } else if (row instanceof AppRow app
                         && app.status() == AppRow.Status.MOVING
                         && !movable.contains(name)
+                        && !isPartOfASplit(app)
                         && !isMovedForItsCost(writer, name)) {
                     throw broken("%s moves %s, which nobody asked for".formatted(writer, name));
                 }
@@ -159,6 +161,14 @@ final class BystandersUndisturbed extends Checker {
     private boolean isMovedForItsCost(Uplink writer, String app) {
         boolean costs = !fleet.costOf(app).equals(AppCost.FREE);
         return costs && fleet.boxes().stream().anyMatch(box -> box.uplink() == writer) && movable.add(app);
+    }
+
+    /** The limit of slots has been raised, and the app goes to an emptier slot. */
+    private boolean isPartOfASplit(AppRow app) {
+        CatalogHead head = history.catalog().head();
+        return head.splitting()
+                && app.slots()
+                        .anyMatch(to -> head.counts().appsIn(to) < head.counts().appsIn(app.slot()));
     }
 
     private void checkIsCalledFor(Uplink writer, Order order, int slot) {

@@ -123,7 +123,7 @@ public final class TrueCatalog {
         return before;
     }
 
-    private CatalogHead head() {
+    CatalogHead head() {
         return fleet.decoder()
                 .decode(bodyOf(CatalogHead.KEY), CatalogHead.class)
                 .orElseThrow();
