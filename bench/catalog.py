@@ -152,8 +152,20 @@ def main() -> None:
         report("box", apps=args.hostnames // BOXES, peak_mb=megabytes(box.pids("agent_and_guard"), "VmHWM"))
         names = [f"{random.getrandbits(64):x}.new.example" for _ in range(args.rate * CHURN_S)]
         if "churn" not in args.skip:
-            churn("create", names, args.rate, lambda name: api(edge, "PUT", f"/v1/hostnames/{name}"), lambda name: visit(edge, name) == 200)
-            churn("delete", names, args.rate, lambda name: api(edge, "DELETE", f"/v1/apps/{name}"), lambda name: visit(edge, name) == 404)
+            churn(
+                "create",
+                names,
+                args.rate,
+                lambda name: api(edge, "PUT", f"/v1/hostnames/{name}"),
+                lambda name: visit(edge, name) == 200,
+            )
+            churn(
+                "delete",
+                names,
+                args.rate,
+                lambda name: api(edge, "DELETE", f"/v1/apps/{name}"),
+                lambda name: visit(edge, name) == 404,
+            )
         if "definitions" not in args.skip:
 
             def create(name: str) -> int:

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -26,7 +27,6 @@ import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
-import lamplighter.protocol.state.catalog.SlotRows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,7 +86,7 @@ class GrowingCatalogTest {
                 .count();
     }
 
-    private static void assertHolds(Catalog catalog, TreeMap<String, String> apps) {
+    private static void assertHolds(Catalog catalog, SortedMap<String, String> apps) {
         assertThat(catalog.hosts().collect(Collectors.toMap(HostRow::name, HostRow::app)))
                 .isEqualTo(apps);
         apps.forEach((hostname, app) ->
@@ -133,18 +133,6 @@ class GrowingCatalogTest {
                 .hasMessageContaining("no room");
 
         assertThat(cluster.head().version()).isEqualTo(version);
-    }
-
-    @Test
-    void aBoxReadsOnlyThePagesOfItsSlots() {
-        cluster.add(TestCluster.numbered("a", 4000));
-        var rows = new SlotRows(world.context("box"));
-
-        long calls = pageCalls(
-                () -> assertThat(world.await(rows.read(Set.of(3))).granted()).hasSize(4000 / SLOTS));
-
-        assertThat(calls)
-                .isLessThanOrEqualTo(cluster.head().leavesOf(Range.SLOTS).size() / SLOTS + 3);
     }
 
     @Test

@@ -127,6 +127,7 @@ class HostChangesTest {
         var follower = new CatalogFollower(world.context("follower"), () -> {});
         follower.start();
         var changes = new HostChanges(edge, new Orders(edge), follower::page);
+        world.await(changes.add(List.of(new Assignment("first.example", null)), false, Progress.NONE));
         world.runFor(Duration.ofSeconds(5));
         world.takeCalls();
         world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "no read is answered"));

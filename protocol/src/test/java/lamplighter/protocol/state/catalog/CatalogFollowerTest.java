@@ -152,6 +152,8 @@ class CatalogFollowerTest {
 
     @Test
     void aBoxReadsOnlyItsSlotsAndAnswersFromThemInAnOutage() {
+        var cluster = new TestCluster(1, 64, 32); // A page for each slot.
+        TestWorld world = cluster.world;
         cluster.add(TestCluster.numbered("a", 1280));
         var rows = new SlotRows(world.context("box"));
         world.takeCalls();
@@ -162,7 +164,8 @@ class CatalogFollowerTest {
         assertThat(world.await(rows.read(Set.of(3))).granted()).hasSize(20);
         assertThat(world.takeCalls())
                 .filteredOn(call -> call.machine().equals("box"))
-                .hasSize(2);
+                .as("the head, the buffer, and the two leaves that each slot meets")
+                .hasSize(6);
 
         cluster.remove("a3.example");
         world.runFor(A_POLL);
