@@ -107,7 +107,7 @@ final class ScenarioCommand implements Callable<Integer> {
         }
     }
 
-    private static Settings with(Settings settings, String key, String value) {
+    static Settings with(Settings settings, String key, String value) {
         String setting = key + "=" + value;
         if (setting.matches("lease=[0-9.]+s")) {
             return settings.withLeaseMillis(Math.round(1000 * Double.parseDouble(value.replace("s", ""))));

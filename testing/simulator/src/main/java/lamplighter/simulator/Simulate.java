@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
             ReplayCommand.class,
             ScenarioCommand.class,
             LoadCommand.class,
+            YearCommand.class,
             PlantedCommand.class
         })
 public final class Simulate {

@@ -72,6 +72,8 @@ public final class Trial {
     private static final Duration LAST_CHECK = Duration.ofSeconds(30);
     private static final Duration TO_REST = Duration.ofMinutes(10);
 
+    private static final List<Duration> RIDES =
+            List.of(Duration.ofSeconds(25), Duration.ofSeconds(35), Settings.LONGEST_RIDE);
     private static final long BOX_MEBIBYTES = 1024;
     private static final int HOSTNAMES_ADDED_LATER = 10;
 
@@ -111,6 +113,9 @@ public final class Trial {
             fleet.setLargestState(SavedState.MAX_BYTES);
         }
         fleet.startBoxes();
+        if (fleet.spec().settings().witness() && random.chance(0.7)) {
+            fleet.giveEdgesDisks();
+        }
         fleet.startEdges();
         int hostnames = fleet.spec().hostnames() + HOSTNAMES_ADDED_LATER;
         var traffic = size == Size.SMALL
@@ -243,13 +248,13 @@ public final class Trial {
 
     private List<Fault> someKindsOfFault() {
         var kinds = new ArrayList<>(Fault.ALL);
-        // Between damage and recovery little is promised, so most runs do without. A fleet that rides out outages is
+        // Between damage and recovery little is promised, so most runs do without. A fleet with the longest ride is
         // recovered only on the operator's word that no site is cut off, which random faults would make untrue.
         boolean undamaged = random.chance(0.7);
-        if (undamaged || fleet.spec().settings().rideOut()) {
+        boolean ridesLong = fleet.spec().settings().ride().equals(Settings.LONGEST_RIDE);
+        if (undamaged || ridesLong) {
             kinds.removeIf(kind -> kind == OperatorAct.NEEDLESS_RECOVER
-                    || (kind == OperatorAct.BACKUP_AND_RESTORE
-                            && fleet.spec().settings().rideOut())
+                    || (kind == OperatorAct.BACKUP_AND_RESTORE && ridesLong)
                     || (kind instanceof Damage && (undamaged || kind != Damage.BEAT_HARMED_AGAIN)));
         }
         return random.someOf(kinds, random.oneOf(List.of(2, 4, 8, 16, kinds.size())));
@@ -285,7 +290,7 @@ public final class Trial {
 
     private Settings withEdgeSettings(Settings settings) {
         return settings.withWitnessLeaseMillis(random.oneOf(List.of(0L, 500L, 1000L, 1000L, 2000L)))
-                .withRideOut(settings.witness() && random.chance(0.5))
+                .withRide(settings.witness() && random.chance(0.7) ? random.oneOf(RIDES) : Duration.ZERO)
                 .withOrphanWaitMillis(random.chance(0.4) ? 15_000 : 0)
                 .withRetryReads(random.chance(0.4));
     }

@@ -347,6 +347,9 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
             List<RosterHead.Step> steps = head.steps();
             int news = fresh ? steps.size() : (int) (head.epoch() - roster.epoch());
             Roster after = fresh ? Roster.EMPTY : roster;
+            if (fresh) { // A recovery says that every rider has stopped, and is held to that.
+                lives.values().forEach(life -> life.setUnconfirmed(false));
+            }
             for (RosterHead.Step step : steps.subList(steps.size() - news, steps.size())) {
                 after = after.next(step.change());
                 // Read from the change, since the roster forgets an old departure in the write that confirms it.

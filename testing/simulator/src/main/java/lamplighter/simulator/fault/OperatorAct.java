@@ -1,5 +1,6 @@
 package lamplighter.simulator.fault;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.simulator.fleet.BackupFolder;
@@ -29,6 +30,7 @@ public enum OperatorAct implements Fault {
     public void strike(FaultSchedule schedule) {
         Operator operator = schedule.fleet.operator();
         var random = schedule.random;
+        Duration ride = schedule.fleet.spec().settings().ride();
         switch (this) {
             case DRAIN, EVICT -> {
                 String box = schedule.box().name();
@@ -48,20 +50,13 @@ public enum OperatorAct implements Fault {
                         schedule,
                         operator.set(
                                 "ride-out",
-                                old -> old.withRideOut(old.witness()
-                                        && !old.rideOut()
-                                        && schedule.fleet.spec().settings().rideOut())));
+                                old -> old.withRide(old.witness() && !old.rideOut() ? ride : Duration.ZERO)));
             case SET_WITNESS ->
                 meddle(
                         schedule,
                         operator.set(
                                 "witness",
-                                old -> old.withWitness(!old.witness())
-                                        .withRideOut(!old.witness()
-                                                && schedule.fleet
-                                                        .spec()
-                                                        .settings()
-                                                        .rideOut())));
+                                old -> old.withWitness(!old.witness()).withRide(old.witness() ? Duration.ZERO : ride)));
             case SET_REBALANCE ->
                 meddle(schedule, operator.set("rebalance", old -> old.withRebalance(!old.rebalance())));
             case SET_ORPHAN_WAIT -> {

@@ -83,6 +83,30 @@ public final class EdgeMachine extends Machine {
         }
     }
 
+    /** Kills it, and empties its disk. */
+    public void wipe() {
+        kill();
+        keys++;
+        if (disk != null) {
+            disk.restore(new VirtualDisk());
+        }
+    }
+
+    /** Copies its disk. The result kills it, and puts that copy back. */
+    public Runnable snapshot() {
+        int key = keys;
+        var copy = new VirtualDisk();
+        if (disk == null) {
+            return this::kill;
+        }
+        copy.restore(disk);
+        return () -> {
+            kill();
+            keys = key;
+            disk.restore(copy);
+        };
+    }
+
     /** What a load balancer would learn from its {@code /readyz}. */
     public boolean isReady() {
         return process.isAlive() && control.isReady();

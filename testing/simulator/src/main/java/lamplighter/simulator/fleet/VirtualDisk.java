@@ -20,6 +20,10 @@ public final class VirtualDisk {
         ledger = null;
     }
 
+    void restore(VirtualDisk copy) {
+        loseMark();
+    }
+
     EdgeDisk mount(Context process) {
         String name = witness == null ? process.uniqueId() : witness;
         return new EdgeDisk() {
