@@ -34,6 +34,7 @@ import lamplighter.transport.BoxPort;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.tls.Identity;
+import lamplighter.transport.tls.KeySigner;
 import org.jspecify.annotations.Nullable;
 
 /** One box, wired up: the protocol on its own thread, and edges, gate and apps on the traffic thread. */
@@ -88,7 +89,10 @@ public final class Agent implements AutoCloseable {
                 link -> made.join().accept(link));
         Profile profile = settings.profile(port.listen(settings.listen().resolve()), identity.fingerprint());
         side = SideContext.beside(node.context());
-        box = new Box(node.context(), profile, new Surroundings(apps, memory, pages, new CatalogMover(side)));
+        box = new Box(
+                node.context(),
+                profile,
+                new Surroundings(apps, memory, pages, new CatalogMover(side), new KeySigner(identity)));
         made.complete(box);
 
         LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());

@@ -24,6 +24,7 @@ import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.Signer;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Init;
@@ -181,7 +182,7 @@ public final class TestCluster {
         var box = new Box(
                 own,
                 new Profile(name, name.startsWith("eu-") ? "eu" : "pool", name + ":1", "key", 1, release),
-                new Surroundings(new NoApps(name), Memory.NONE, new CacheInMemory(), Mover.in(own)));
+                new Surroundings(new NoApps(name), Memory.NONE, new CacheInMemory(), Mover.in(own), Signer.NONE));
         machines.put(name, machine);
         boxes.put(name, box);
         box.start();

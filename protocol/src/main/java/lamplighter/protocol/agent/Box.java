@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.lease.NameClaim;
 import lamplighter.protocol.agent.lease.OwnSeal;
@@ -22,8 +23,10 @@ import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.protocol.state.roster.Receipt;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
+import lamplighter.protocol.state.roster.Signed;
 import lamplighter.protocol.warden.WardenRole;
 import org.jspecify.annotations.Nullable;
 
@@ -87,8 +90,10 @@ public final class Box {
                 profile.box(),
                 () -> current == null ? "" : current.id(),
                 this::sendToEdge,
+                this::announce,
                 surroundings.mover());
-        polling = new RosterPolling(running, follower, warden.takeover(), this::awaited, this::rosterRead);
+        polling = new RosterPolling(
+                running, follower, warden.takeover(), this::awaited, this::askAnEdge, this::rosterRead);
         choices = new ChoicesKeeper(running.context(), follower);
         shortLease = new ShortLease();
         this.memory = new MemoryKeeper(running.context(), follower, surroundings.memory());
@@ -250,6 +255,20 @@ public final class Box {
     private void sendToEdge(Predicate<String> edges, ToEdge message) {
         if (current != null) {
             current.send(edges, message);
+        }
+    }
+
+    private void announce(Receipt receipt, Function<Signed, ToEdge> message) {
+        if (current != null) {
+            current.announce(receipt, message);
+        }
+    }
+
+    private void askAnEdge(Runnable then) {
+        if (current == null) {
+            then.run();
+        } else {
+            current.queries().poll(then);
         }
     }
 

@@ -153,6 +153,14 @@ final class EdgeSessions {
                 .forEach(session -> session.link.send(message));
     }
 
+    /** The edge that last asked for the box's word, if it is still linked. */
+    @Nullable
+    String heardLast() {
+        return heardLast == null || !sessions.contains(heardLast) || heardLast.isSilent()
+                ? null
+                : requireNonNull(heardLast.hello).edge();
+    }
+
     void sendAll(ToEdge message) {
         sessions.stream().filter(session -> session.hello != null).forEach(session -> session.link.send(message));
     }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Function;
 import lamplighter.protocol.agent.lease.BeatWriter;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.lease.NameClaim;
@@ -32,8 +33,10 @@ import lamplighter.protocol.state.roster.DamageReport;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
+import lamplighter.protocol.state.roster.Receipt;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
+import lamplighter.protocol.state.roster.Signed;
 import lamplighter.protocol.warden.WardenRole;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +62,6 @@ final class Incarnation {
         void expectNewHeirs();
     }
 
-    /** How soon a beat says that the claims are done, for {@code status}. */
-    private static final Duration SETTLED_FOR = Duration.ofMillis(400);
-
     private final Scope scope;
     private final Context context;
     private final Scheduler agentsThread;
@@ -79,13 +79,12 @@ final class Incarnation {
     private final Strikes strikes;
     private final Condition condition;
     private final EdgeSessions edgeSessions;
+    private final RosterQueries queries;
     private final Vouching vouching;
     private final WardenRole warden;
     private Roster known;
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
-
-    private Scheduler.Timer settled = Scheduler.Timer.NONE;
 
     Incarnation(
             Context outer,
@@ -126,6 +125,9 @@ final class Incarnation {
         strikes = new Strikes(context, vacancy.strikes(), vacancy.since());
         condition = new Condition(context, strikes);
         this.warden = warden;
+        // A warden writes on what it has read. A box with no lease must find out whether it can read at all.
+        queries = new RosterQueries(
+                outer, follower, edgeSessions, surroundings.signer(), () -> lease.runsOnBeats() && !warden.isOn());
     }
 
     String id() {
@@ -163,6 +165,17 @@ final class Incarnation {
 
     void send(Predicate<String> edges, ToEdge message) {
         edgeSessions.send(edges, message);
+    }
+
+    void announce(Receipt receipt, Function<Signed, ToEdge> message) {
+        Member member = member();
+        if (member != null && !edgeSessions.edges().isEmpty()) {
+            edgeSessions.sendAll(message.apply(Signed.by(member, surroundings.signer(), receipt)));
+        }
+    }
+
+    RosterQueries queries() {
+        return queries;
     }
 
     void start() {
@@ -272,6 +285,17 @@ final class Incarnation {
         }
     }
 
+    /** Every edge sends it, and only the first copy is worth checking. */
+    private void heardOfSeals(Signed signed) {
+        Holdings held = holdings;
+        if (held != null) {
+            signed.read(Receipt.Seals.class, requireNonNull(follower.head()))
+                    .filter(seals ->
+                            held.inheritsBy(seals) && signed.isByMemberOf(follower.roster(), surroundings.signer()))
+                    .ifPresent(held::inherit);
+        }
+    }
+
     private void leaseConfirmed() {
         reachability.leaseBegan();
         requireNonNull(holdings).resume();
@@ -346,17 +370,8 @@ final class Incarnation {
         }
 
         @Override
-        public void fenced(int slot) {
-            edgeSessions.slotChanged(slot);
-        }
-
-        @Override
         public void changed(int slot) {
             edgeSessions.slotChanged(slot);
-            settled.cancel();
-            if (requireNonNull(holdings).isSettled()) {
-                settled = context.after(SETTLED_FOR, beatWriter::beatSoon);
-            }
         }
     }
 
@@ -415,8 +430,10 @@ final class Incarnation {
                             hint.wanted().forEach(holdings::wanted);
                         }
                     });
-                    follower.reach(hint.epoch(), hurry);
+                    queries.reach(edge, hint.epoch(), hurry);
                 }
+                case ToBox.RosterAnswer answer -> queries.answered(answer);
+                case ToBox.Sealed sealed -> heardOfSeals(sealed.receipt());
                 case ToBox.Look look -> {
                     if (holdings != null) {
                         holdings.look(look.slot());

@@ -1,6 +1,7 @@
 package lamplighter.protocol.agent;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Scope;
@@ -15,6 +16,9 @@ import lamplighter.protocol.warden.detection.Takeover;
 /**
  * Reads the roster unprompted: seldom as a rule, sooner while the box expects news, and always by the moment at which it
  * would have to {@linkplain Takeover take over}. So no deadline depends on the usual period.
+ *
+ * <p>In a large fleet it asks an edge first. A signed progress mark does for a read made when that mark was written, so an old or
+ * repeated one puts nothing off.
  */
 final class RosterPolling {
     /** What the box is waiting to read. */
@@ -25,22 +29,34 @@ final class RosterPolling {
         CHANGE
     }
 
+    /** Only a read shows that the bucket has gone back, so no edge can put one off for longer. */
+    private static final Duration LONGEST_UNREAD = Duration.ofSeconds(14);
+
     private final Scope scope;
     private final Context context;
     private final RosterFollower follower;
     private final Takeover takeover;
     private final Supplier<Awaited> awaited;
+    private final Consumer<Runnable> askAnEdge;
     private final Runnable read;
     private Scheduler.Timer next = Scheduler.Timer.NONE;
     private Duration eager = Timings.LEADERS_LISTING;
     private double phase = 1;
+    private boolean asking;
 
-    RosterPolling(Scope scope, RosterFollower follower, Takeover takeover, Supplier<Awaited> awaited, Runnable read) {
+    RosterPolling(
+            Scope scope,
+            RosterFollower follower,
+            Takeover takeover,
+            Supplier<Awaited> awaited,
+            Consumer<Runnable> askAnEdge,
+            Runnable read) {
         this.scope = scope;
         this.context = scope.context();
         this.follower = follower;
         this.takeover = takeover;
         this.awaited = awaited;
+        this.askAnEdge = askAnEdge;
         this.read = read;
     }
 
@@ -52,6 +68,31 @@ final class RosterPolling {
         }));
     }
 
+    private void pollEdgeOrBucket() {
+        // A small fleet polls more often than marks are written, and can afford to.
+        if (awaited.get() != Awaited.NOTHING
+                || context.elapsed(follower.readAt(), LONGEST_UNREAD)
+                || follower.roster().timings().rosterPoll().compareTo(Timings.MARK_PERIOD) <= 0) {
+            poll();
+            return;
+        }
+        LocalTick before = currentAt();
+        asking = true;
+        askAnEdge.accept(scope.whileOpen(() -> {
+            asking = false;
+            if (before.isBefore(currentAt()) && context.now().isBefore(takeover.at())) {
+                schedule();
+            } else {
+                poll();
+            }
+        }));
+    }
+
+    /** The last moment at which the roster is known to have had nothing that this box lacks. */
+    private LocalTick currentAt() {
+        return follower.readAt().orLater(follower.mark().writtenAbout());
+    }
+
     /** The box expects the roster to change on its account, so it looks soon, and then ever less often. */
     void expectNews() {
         eager = Timings.LEADERS_LISTING.multipliedBy(2);
@@ -60,7 +101,10 @@ final class RosterPolling {
 
     /** After each read that the box hears of. */
     void schedule() {
-        LocalTick last = follower.readAt();
+        if (asking) {
+            return;
+        }
+        LocalTick last = currentAt();
         Timings timings = follower.roster().timings();
         // The whole fleet polls closely at once, so it backs off as calls fail, or it would crowd out the seal itself.
         // A few refusals in a row are only bad luck, and must not send one box to sleep through its deadline.
@@ -84,7 +128,7 @@ final class RosterPolling {
             }
         }
         next.cancel();
-        next = context.at(at, this::poll);
+        next = context.at(at.orEarlier(follower.readAt().plus(LONGEST_UNREAD)), this::pollEdgeOrBucket);
     }
 
     private Duration period(Timings timings, Duration close) {

@@ -3,11 +3,12 @@ package lamplighter.protocol.agent;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.agent.slots.PageCache;
+import lamplighter.protocol.kernel.Signer;
 
 /** What a {@link Box} is given beside its context. */
-public record Surroundings(Apps apps, Memory memory, PageCache pages, Mover mover) {
-    /** With no disk, and no way to change the catalog. */
+public record Surroundings(Apps apps, Memory memory, PageCache pages, Mover mover, Signer signer) {
+    /** With no disk, no key, and no way to change the catalog. */
     public Surroundings(Apps apps) {
-        this(apps, Memory.NONE, PageCache.NONE, Mover.NONE);
+        this(apps, Memory.NONE, PageCache.NONE, Mover.NONE, Signer.NONE);
     }
 }

@@ -41,6 +41,8 @@ final class BoxSession {
 
         void damageReported(DamageReport report);
 
+        void relay(BoxSession session, ToEdge.ForRelay message);
+
         /** The box has fallen silent. */
         void suspected(BoxSession session);
 
@@ -217,10 +219,6 @@ final class BoxSession {
         hintSoon();
     }
 
-    boolean wasToldOf(long newEpoch) {
-        return epoch >= newEpoch;
-    }
-
     /** The next hint asks for the slot. */
     void want(int slot) {
         start();
@@ -334,6 +332,7 @@ final class BoxSession {
             }
             switch (message) {
                 case ToEdge.Word word -> heard(word);
+                case ToEdge.ForRelay relayed -> listener.relay(BoxSession.this, relayed);
                 case ToEdge.Use use -> usage = use.usage();
                 case ToEdge.Ping _ ->
                     link.send(new ToBox.Hint(serial, epoch, List.of(), 0, listener.reachOf(BoxSession.this)));

@@ -23,20 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge's sessions, kept in step with the roster. It tells each box of the epochs that concern it (rule 13). */
 final class BoxSessions {
-    /**
-     * A box reads the edges' directory when a new edge calls, and the roster when it is told of an epoch. So either kind
-     * of call takes part of the spare budget.
-     */
+    /** A box reads the edges' directory when a new edge calls, so first calls take part of the spare budget. */
     private static final double SHARE_OF_SPARE = 0.7;
-
-    /** An heir that is told goes on to claim at least one slot. */
-    private static final double HINTS_SHARE_OF_SPARE = 0.5;
 
     private final BiFunction<Member, ProbePacer, BoxSession> sessionFor;
     private final Consumer<BoxSession> left;
     private final Map<Integer, BoxSession> sessions = new ConcurrentHashMap<>();
     private final RateLimitedQueue<BoxSession> unstarted;
-    private final RateLimitedQueue<BoxSession> untold;
+
     private final ProbePacer pacer = new ProbePacer();
     private final Set<String> failedDials = ConcurrentHashMap.newKeySet();
     private final Wardens wardens = new Wardens();
@@ -53,10 +47,6 @@ final class BoxSessions {
         this.left = left;
         DoubleSupplier rate = () -> SHARE_OF_SPARE * roster.timings().spareRate();
         unstarted = new RateLimitedQueue<>(context, rate, BoxSession::start);
-        untold = new RateLimitedQueue<>(
-                context,
-                () -> HINTS_SHARE_OF_SPARE * roster.timings().spareRate(),
-                session -> session.concern(roster.epoch()));
     }
 
     /** Any thread may ask. */
@@ -175,11 +165,16 @@ final class BoxSessions {
     /** Requests are waiting for a slot of which this box is the heir. */
     void want(BoxSession heir, int slot) {
         heir.want(slot);
-        if (heir.wasToldOf(roster.epoch())) {
-            heir.concern(roster.epoch());
-        } else {
-            untold.add(heir);
-        }
+        heir.concern(roster.epoch());
+    }
+
+    /** Sends it once to each of the members with those numbers. */
+    void tell(Collection<Integer> members, ToBox message) {
+        members.stream()
+                .distinct()
+                .map(sessions::get)
+                .filter(Objects::nonNull)
+                .forEach(session -> session.send(message));
     }
 
     void tell(Member box, ToBox message) {
@@ -207,6 +202,9 @@ final class BoxSessions {
         if (next.halt() != null) {
             next.members().forEach(member -> concerned.add(member.number()));
         }
-        concerned.stream().map(sessions::get).filter(Objects::nonNull).forEach(untold::add);
+        concerned.stream()
+                .map(sessions::get)
+                .filter(Objects::nonNull)
+                .forEach(session -> session.concern(next.epoch()));
     }
 }

@@ -52,6 +52,7 @@ public final class ControlPlane {
     private final CatalogFollower catalog;
     private final Routes routes;
     private final BoxSessions sessions;
+    private final RosterRelay relay;
     private final Demand demand;
     private final OrderHints orderHints;
     private final Witness witness;
@@ -97,6 +98,7 @@ public final class ControlPlane {
                 this::left);
         witness = new Witness(context, follower, disk, sessions::tell, sessions::tellWardens);
         demand = new Demand(context, routes, sessions);
+        relay = new RosterRelay(follower, sessions);
         reach = new ReachReporter(context, profile.name(), sessions, publisher::saw);
         router = new Router(context, follower, catalog, publisher, routes, sessions, demand, staleness, waiters);
     }
@@ -283,6 +285,11 @@ public final class ControlPlane {
             boolean works = !session.isFailing() && staleness.level() == Staleness.Level.CURRENT;
             return new ToBox.Reach(
                     works, reach.blames(session.member), sessions.paceOf(session.member), sessions.mostEdges());
+        }
+
+        @Override
+        public void relay(BoxSession session, ToEdge.ForRelay message) {
+            relay.received(session, message);
         }
 
         @Override

@@ -5,18 +5,23 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.cluster.Timings;
+import lamplighter.protocol.state.link.ToEdge;
 import lamplighter.protocol.state.roster.Change;
+import lamplighter.protocol.state.roster.Departure;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.ProgressMark;
+import lamplighter.protocol.state.roster.Receipt;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
+import lamplighter.protocol.state.roster.RosterUpdate;
 import lamplighter.protocol.warden.detection.BeatScanner;
 import lamplighter.protocol.warden.detection.BeatTable;
 import lamplighter.protocol.warden.detection.MembershipDiff;
@@ -24,10 +29,8 @@ import lamplighter.protocol.warden.detection.ProgressReport;
 import lamplighter.protocol.witness.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the roster: joins, deaths and the heirs that follow from them, in batches, and the progress mark. */
+/** Writes the roster: joins, deaths and the heirs that follow from them, and the progress mark. One write is under way at a time. */
 final class RosterWriter {
-    /** Each epoch sends its heirs to read the roster. The next waits, so that this takes a third of the spare budget. */
-    private static final int REQUESTS_PER_READER = 3;
 
     private final Context context;
     private final Scope scope;
@@ -37,18 +40,21 @@ final class RosterWriter {
     private final MembershipDiff membershipDiff;
     private final SlotAssigner assigner;
     private final RosterCompactor compactor;
+    private final Announcer announcer;
+    private final SealNotices notices;
     private final BooleanSupplier isMember;
     private final Runnable review;
 
-    private boolean writing;
-    private LocalTick batchEnds = LocalTick.LONG_AGO;
+    /** The roster that the write under way leads to. */
+    private @Nullable Roster writing;
+
     private @Nullable ProgressMark written;
 
     /** It stands while the next write is on its way, and a stand-in must not go off duty meanwhile. */
     private @Nullable ProgressMark writtenBefore;
 
     private Roster known;
-    private LocalTick epochSince;
+    private LocalTick newsAt;
     private LocalTick placedAt = LocalTick.LONG_AGO;
 
     RosterWriter(
@@ -57,6 +63,7 @@ final class RosterWriter {
             BeatTable table,
             BeatScanner scanner,
             Withdrawals withdrawals,
+            Announcer announcer,
             Mover mover,
             BooleanSupplier isMember,
             Runnable review) {
@@ -67,11 +74,13 @@ final class RosterWriter {
         this.table = table;
         this.scanner = scanner;
         this.review = review;
+        this.announcer = announcer;
+        notices = new SealNotices(context, follower, table, announcer);
         membershipDiff = new MembershipDiff(context, follower, table, scanner, withdrawals);
         known = follower.roster();
         assigner = new SlotAssigner(context, table, scanner, mover, known, review);
         compactor = new RosterCompactor(context);
-        epochSince = context.now();
+        newsAt = context.now();
     }
 
     /** Whether the roster's progress mark is this warden's own. */
@@ -86,24 +95,25 @@ final class RosterWriter {
      */
     void review(int rank, boolean renewMark) {
         Roster roster = follower.roster();
-        noteEpoch(roster);
-        if (writing || context.now().isBefore(batchEnds)) {
+        noteNews(roster);
+        Change change = membershipDiff.take(roster);
+        List<Departure> leaving = requireNonNull(change.left());
+        if (writing != null) {
+            Roster coming = writing;
+            notices.review(leaving, slot -> nextInLine(coming, slot));
             return;
         }
         boolean leading = rank == 0;
-        Change change = membershipDiff.take(roster);
         // While another warden is writing, only a departure is worth making it lose a write, and on a slow bucket
         // nothing is.
         Duration turn =
                 roster.timings().takeoverDelay(rank).plus(context.bucketHealth().resendAfter());
-        boolean yields = context.bucketHealth().isSlow()
-                ? !wroteTheMark()
-                : !leading && requireNonNull(change.left()).isEmpty();
+        boolean yields = context.bucketHealth().isSlow() ? !wroteTheMark() : !leading && leaving.isEmpty();
         if (yields && !renewMark && !context.elapsed(follower.mark().at(), turn)) {
             return;
         }
         boolean placementDue = context.elapsed(placedAt, Timings.BACKUPS_LISTING)
-                && (leading || context.elapsed(epochSince, roster.timings().takeoverDelay(rank)));
+                && (leading || context.elapsed(newsAt, roster.timings().takeoverDelay(rank)));
         if (change.size() > 0 || placementDue) {
             placedAt = context.now();
             change = change.withHeirs(assigner.heirs(roster, change, leading));
@@ -114,7 +124,9 @@ final class RosterWriter {
         }
         RosterHead head = requireNonNull(follower.head());
         if (change.size() > 0) {
-            write(head.with(change, context.uniqueId(), scanner.storeNow()), change, roster.next(change));
+            Roster after = roster.next(change);
+            notices.review(leaving, after::heir);
+            write(head.with(change, context.uniqueId(), scanner.storeNow()), change, after);
         } else if (renewMark) {
             write(head.rewritten(context.uniqueId()), change, roster);
         }
@@ -123,36 +135,50 @@ final class RosterWriter {
         }
     }
 
-    private void noteEpoch(Roster roster) {
-        if (roster.epoch() != known.epoch()) {
-            List<Roster.Move> moves = roster.movesSince(known);
-            int readers = Math.min(moves.size(), roster.members().size())
-                    + Math.max(0, roster.admissions() - known.admissions());
+    /** The slot's heir, or else its standby, if that one beats on time. */
+    private @Nullable Member nextInLine(Roster roster, int slot) {
+        return Stream.of(roster.heir(slot), roster.member(roster.standbyNumber(slot)))
+                .filter(member -> member != null && !table.isOverdue(member))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void noteNews(Roster roster) {
+        boolean newEpoch = roster.epoch() != known.epoch();
+        if (newEpoch) {
+            assigner.follow(roster, roster.movesSince(known));
             known = roster;
-            assigner.follow(roster, moves);
-            Duration batch = Spans.ofSeconds(
-                    REQUESTS_PER_READER * readers / roster.timings().spareRate());
-            batchEnds = context.now().plus(Spans.min(Timings.LONGEST_BATCH, batch));
-            context.at(batchEnds, review);
-            epochSince = context.now();
+        }
+        if (assigner.seesNewSuspects(roster) || newEpoch) {
+            newsAt = context.now();
             placedAt = LocalTick.LONG_AGO;
         }
     }
 
     private void write(RosterHead next, Change change, Roster after) {
-        writing = true;
+        writing = after;
         writtenBefore = wroteTheMark() ? follower.mark().mark() : null;
         written = ProgressReport.of(table, after.members(), follower.mark(), context.now(), scanner.storeNow());
         RosterHead head = compactor.trimmed(next.marked(written), scanner.storeNow());
         follower.propose(head, scope.whileOpen((Boolean landed) -> {
-            writing = false;
+            writing = null;
             placedAt = LocalTick.LONG_AGO;
             if (!landed) {
                 context.report(Event.ROSTER_CONTENDED, "another node wrote the roster first");
-            } else if (change.size() > 0) {
-                context.report(Event.ROSTER_WRITTEN, "epoch %d: %s".formatted(next.epoch(), change.summary()));
+            } else {
+                announce(head, change);
             }
             review.run();
         }));
+    }
+
+    private void announce(RosterHead head, Change change) {
+        List<RosterHead.Step> steps = change.size() > 0 ? List.of(head.steps().getLast()) : List.of();
+        announcer.announce(
+                Receipt.Revision.of(head),
+                signed -> new ToEdge.RosterWritten(new RosterUpdate(signed, steps, head.progress())));
+        if (change.size() > 0) {
+            context.report(Event.ROSTER_WRITTEN, "epoch %d: %s".formatted(head.epoch(), change.summary()));
+        }
     }
 }

@@ -2,14 +2,15 @@ package lamplighter.protocol.warden;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Deadlines;
-import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
@@ -36,7 +37,7 @@ final class SlotAssigner {
     private final Rebalancer rebalancer;
 
     private LocalTick lastJoin;
-    private LocalTick standbysChangedAt = LocalTick.LONG_AGO;
+    private Set<Integer> suspects = Set.of();
     private @Nullable LocalTick settlingSince;
     private int admissions;
 
@@ -76,27 +77,36 @@ final class SlotAssigner {
         return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
     }
 
+    /** Whether a member has fallen silent since the last call. */
+    boolean seesNewSuspects(Roster roster) {
+        Set<Integer> before = suspects;
+        suspects = roster.members().stream()
+                .filter(table::isSuspect)
+                .map(Member::number)
+                .collect(Collectors.toSet());
+        return !before.containsAll(suspects);
+    }
+
     /** The standbys to write along with a change that leads to this roster. */
     int[] standbys(Roster next) {
+
         BucketHealth health = context.bucketHealth();
         // The leases of an outage's dead are over already, and on a slow bucket this write would hold up their
         // departure.
         boolean sealsComeFirst = health.isSlow() && !context.elapsed(health.returnedAt(), Deadlines.KNOWN_AFTER_OUTAGE);
-        if (sealsComeFirst || health.choked() || !context.elapsed(standbysChangedAt, Timings.BACKUPS_LISTING)) {
+        if (sealsComeFirst || health.choked()) {
             return new int[0];
         }
         // If this warden's calls lag too, the fault is the bucket's, and a standby would be no quicker.
         Predicate<Member> slow = member -> member.state() == BoxState.PROBATION && !health.isLagging();
         // Only so many unwell boxes are emptied, and that cap must not keep an orphan with one that cannot claim it.
         Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL);
-        int[] changes = Standbys.changes(
+        return Standbys.changes(
                 next,
                 Fitness.of(next, table::isOverdue),
                 loads,
                 doubted.or(table::isSuspect),
                 doubted.or(table::isOverdue));
-        standbysChangedAt = changes.length == 0 ? standbysChangedAt : context.now();
-        return changes;
     }
 
     /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */

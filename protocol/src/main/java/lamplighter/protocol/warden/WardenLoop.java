@@ -45,6 +45,7 @@ final class WardenLoop {
             BeatTable table,
             Takeover takeover,
             Withdrawals withdrawals,
+            Announcer announcer,
             Mover mover,
             Runnable listed) {
         scope = new Scope(outer);
@@ -58,7 +59,7 @@ final class WardenLoop {
         scanner = new BeatScanner(context, follower, table, this::actingRank, this::wroteTheMark, this::reviewSoon);
         sealer = new Sealer(context, follower, table, scanner, withdrawals);
         writer = new RosterWriter(
-                scope, follower, table, scanner, withdrawals, mover, takeover::isMember, this::reviewSoon);
+                scope, follower, table, scanner, withdrawals, announcer, mover, takeover::isMember, this::reviewSoon);
         context.scheduler().execute(this::list);
         new HomeWatch(context, follower, () -> rank == 0 && takeover.isMember()).start();
     }
@@ -120,6 +121,7 @@ final class WardenLoop {
             return;
         }
         table.rosterRead();
+        rank = Math.min(rank, takeover.rankAmongTheLiving()); // Witnesses miss a warden between two listings.
         Timings timings = follower.roster().timings();
         LocalTick next = sealer.review(timings.grace(), timings.takeoverDelay(actingRank()));
         alarm.cancel();

@@ -25,6 +25,7 @@ public final class WardenRole {
     private final BeatTable table;
     private final Takeover takeover;
     private final Withdrawals withdrawals;
+    private final Announcer announcer;
     private final Mover mover;
     private @Nullable WardenLoop loop;
 
@@ -35,7 +36,10 @@ public final class WardenRole {
             String box,
             Supplier<String> incarnation,
             BiConsumer<Predicate<String>, ToEdge> sendToEdge,
+            
+            Announcer announcer,
             Mover mover) {
+        this.announcer = announcer;
         this.mover = mover;
         this.context = context;
         this.follower = follower;
@@ -89,7 +93,7 @@ public final class WardenRole {
     private void work(String why) {
         if (loop == null) {
             context.report(Event.WARDEN_ON_DUTY, "on warden duty, " + why);
-            loop = new WardenLoop(context, follower, table, takeover, withdrawals, mover, this::reconsider);
+            loop = new WardenLoop(context, follower, table, takeover, withdrawals, announcer, mover, this::reconsider);
         }
         loop.reviewSoon();
     }

@@ -75,7 +75,7 @@ public final class Identity {
         return fingerprint(tls.engine().getSession().getPeerCertificates()[0].getPublicKey());
     }
 
-    private static String fingerprint(PublicKey key) {
+    static String fingerprint(PublicKey key) {
         try {
             byte[] digest = MessageDigest.getInstance("SHA-256").digest(key.getEncoded());
             return Base64.getUrlEncoder().withoutPadding().encodeToString(digest);

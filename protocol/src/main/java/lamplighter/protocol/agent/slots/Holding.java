@@ -538,7 +538,7 @@ public final class Holding implements Tenure {
     /** Someone else has written the binding: an operator, whose change is taken up, or a new owner. */
     private void found(GetResult.@Nullable Found found) {
         if (!releaseMayHaveLanded && SlotReads.decode(slot(), found) == null) {
-            ownership.afterRosterRead(() -> writeBack(found));
+            ownership.ifStillAlive(() -> writeBack(found));
             return;
         }
         Binding current = ownership.reads().check(slot(), found);
@@ -556,7 +556,7 @@ public final class Holding implements Tenure {
             released(); // Even a single copy may have landed and been refused, if a balancer repeated it.
         } else {
             if (current != null) {
-                ownership.afterRosterRead(
+                ownership.ifStillAlive(
                         () -> ownership.reads().wentBack(slot(), "and passed to another box while its owner lived"));
             }
             context.report(

@@ -23,9 +23,11 @@ import lamplighter.protocol.state.beat.LoadNews;
 import lamplighter.protocol.state.budget.Budget;
 import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.cluster.BoxState;
+import lamplighter.protocol.state.roster.ExpectedRoster;
 import lamplighter.protocol.state.roster.InitialBindings;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
+import lamplighter.protocol.state.roster.Receipt;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +42,8 @@ public final class Holdings {
 
         void beatSoon();
 
-        /** The slot was claimed, closed, reopened or given up. */
+        /** The slot was claimed, closed, reopened or given up, or one of its apps was fenced. */
         void changed(int slot);
-
-        /** One of its apps has been fenced. */
-        void fenced(int slot);
     }
 
     private static final Duration STUCK = Duration.ofSeconds(15);
@@ -62,6 +61,7 @@ public final class Holdings {
     private final Scheduler agentsThread;
     private final Owner self;
     private final RosterFollower follower;
+    private final ExpectedRoster expected;
     private final Apps apps;
     private final Host host;
     private final Budget budget;
@@ -107,6 +107,7 @@ public final class Holdings {
         this.apps = apps;
         this.host = host;
         reconciled = known;
+        expected = new ExpectedRoster(follower::roster);
         budget = new Budget(context, () -> follower.roster().timings(), host::leaseRunning);
         openSlots = new OpenSlots(context, held::containsKey, this::claimIfOpen);
         reads = new SlotReads(context, follower, seen);
@@ -194,8 +195,19 @@ public final class Holdings {
                 LoadNews.IDLE);
     }
 
+    /** Whether the receipt, if it is authentic, gives this box a slot that it has not heard of. */
+    public boolean inheritsBy(Receipt.Seals seals) {
+        return expected.isNewsFor(self.number(), seals);
+    }
+
+    /** Claims what the receipt gives this box, before the roster says so. */
+    public void inherit(Receipt.Seals seals) {
+        expected.add(seals);
+        reconcile();
+    }
+
     public void reconcile() {
-        Roster roster = follower.roster();
+        Roster roster = expected.get();
         List<Roster.Move> moves = roster.movesSince(reconciled);
         int[] standbys = roster.standbysSince(reconciled).toArray();
         int requests = requestsFor(roster, moves, standbys.length);
@@ -235,10 +247,9 @@ public final class Holdings {
             } else if (releaser == null) {
                 claimIfDue(move.slot(), Claim::queue);
             } else {
-                Duration expected = Spans.times(
-                                budget.fleetNeeds(), (double) turn / releases.getOrDefault(move.from(), 1))
+                Duration wait = Spans.times(budget.fleetNeeds(), (double) turn / releases.getOrDefault(move.from(), 1))
                         .plus(Spans.times(context.bucketHealth().latency(), RELEASE_IN_CALLS));
-                claimIfDue(move.slot(), claim -> claim.startAfter(releaser.asOwner(), expected));
+                claimIfDue(move.slot(), claim -> claim.startAfter(releaser.asOwner(), wait));
             }
         }
     }
@@ -251,8 +262,7 @@ public final class Holdings {
 
     /** What the moves and the standbys' reads cost the whole fleet. */
     private int requestsFor(Roster roster, List<Roster.Move> moves, int standbys) {
-        int rosterReads = Math.min(moves.size() + standbys, roster.members().size());
-        int requests = rosterReads + standbys;
+        int requests = standbys;
         for (Roster.Move move : moves) {
             boolean known = roster.blankOf(move) != null || reconciled.standbyNumber(move.slot()) == move.to();
             requests += known ? 1 : 2;
@@ -434,7 +444,7 @@ public final class Holdings {
 
         @Override
         public void fenced(Holding holding) {
-            host.fenced(holding.slot());
+            host.changed(holding.slot());
         }
 
         @Override
@@ -468,8 +478,13 @@ public final class Holdings {
         }
 
         @Override
+        public Roster roster() {
+            return expected.get();
+        }
+
+        @Override
         public boolean shouldHold(int slot) {
-            Roster roster = follower.roster();
+            Roster roster = roster();
             return !emptying
                     && (roster.heirNumber(slot) == self.number()
                             || roster.standbyNumber(slot) == self.number()

@@ -1,7 +1,9 @@
 package lamplighter.protocol.agent.slots;
 
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.budget.Budget;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -65,7 +67,18 @@ interface OwnershipContext {
         follower().refresh(() -> context().scheduler().execute(task));
     }
 
-    default Roster roster() {
-        return follower().roster();
+    /** As above, and unless it is sealed. Heirs claim on the seal, so being in the roster does not show that its slots are still its own. */
+    default void ifStillAlive(Runnable task) {
+        RetriedReads.object(context(), Beat.key(self().box()), found -> {
+            if (found == null
+                    || Beat.decode(found.body())
+                            .filter(beat -> beat.isSealed() || beat.follows().contains(self().incarnation()))
+                            .isEmpty()) {
+                afterRosterRead(task);
+            }
+        });
     }
+
+    /** With the seals that this box has heard of. */
+    Roster roster();
 }

@@ -33,9 +33,6 @@ public record Timings(Settings settings, int boxes) {
     /** The last box in rank takes over this long after the wardens' work is late. */
     public static final Duration LONGEST_TAKEOVER_DELAY = Duration.ofSeconds(6);
 
-    /** The longest that a change to the roster waits for the heirs of the one before it. */
-    public static final Duration LONGEST_BATCH = Duration.ofSeconds(2);
-
     public static final Duration LONGEST_POLL = Duration.ofSeconds(10);
 
     /** Local clocks may run this much fast or slow, so two of them may differ by twice as much. */

@@ -1,9 +1,13 @@
 package lamplighter.protocol.state.link;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.protocol.state.cluster.Lineup;
+import lamplighter.protocol.state.roster.RosterUpdate;
+import lamplighter.protocol.state.roster.Signed;
 import org.jspecify.annotations.Nullable;
 
 /** What an edge says to a box. */
@@ -17,6 +21,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Withdrawal.class),
     @JsonSubTypes.Type(ToBox.CatalogQuery.class),
     @JsonSubTypes.Type(ToBox.Look.class),
+    @JsonSubTypes.Type(ToBox.RosterAnswer.class),
+    @JsonSubTypes.Type(ToBox.Sealed.class),
     @JsonSubTypes.Type(ToBox.Dropped.class)
 })
 public sealed interface ToBox {
@@ -29,7 +35,7 @@ public sealed interface ToBox {
     }
 
     /**
-     * Asks for the box's word, and tells it to look at the bucket now (rule 13).
+     * Asks for the box's word, and tells it of the roster (rule 13).
      *
      * @param epoch a roster that concerns this box, or 0
      * @param wanted slots that requests are waiting for
@@ -60,6 +66,16 @@ public sealed interface ToBox {
 
     /** An operator may have left an order in this slot's binding. Only a hint (rule 13). */
     record Look(int slot) implements ToBox {}
+
+    /** To the {@link ToEdge.RosterQuery} with that serial. It has no update if the edge has none that is signed and newer. */
+    record RosterAnswer(long serial, @Nullable RosterUpdate update) implements ToBox {}
+
+    /** A warden's {@link ToEdge.Sealed}, for an heir that it names. */
+    record Sealed(Signed receipt) implements ToBox {
+        public Sealed {
+            requireNonNull(receipt);
+        }
+    }
 
     /** The last message on a link: the edge has read a roster that the box has left. */
     record Dropped() implements ToBox {}

@@ -1,5 +1,7 @@
 package lamplighter.protocol.state.link;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -9,11 +11,16 @@ import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.DamageReport;
 import org.jspecify.annotations.Nullable;
+import lamplighter.protocol.state.roster.RosterUpdate;
+import lamplighter.protocol.state.roster.Signed;
 
 /** What a box says to an edge. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(ToEdge.Word.class),
+    @JsonSubTypes.Type(ToEdge.RosterQuery.class),
+    @JsonSubTypes.Type(ToEdge.RosterWritten.class),
+    @JsonSubTypes.Type(ToEdge.Sealed.class),
     @JsonSubTypes.Type(ToEdge.Ping.class),
     @JsonSubTypes.Type(ToEdge.Use.class),
     @JsonSubTypes.Type(ToEdge.VouchRequest.class),
@@ -52,6 +59,26 @@ public sealed interface ToEdge {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"slot", "generation", "claims", "catalog", "leaving"})
     record Held(int slot, long generation, long claims, long catalog, boolean leaving) {}
+
+    /** About the receipts that edges carry from wardens to other boxes. */
+    sealed interface ForRelay extends ToEdge {}
+
+    /** Asks for what has changed since the revision and epoch that the box has. */
+    record RosterQuery(long serial, long revision, long epoch, boolean withMark) implements ForRelay {}
+
+    /** From a warden, whose write of the roster has landed. */
+    record RosterWritten(RosterUpdate update) implements ForRelay {
+        public RosterWritten {
+            requireNonNull(update);
+        }
+    }
+
+    /** From a warden: its receipt for some seals, to be passed to the heirs. */
+    record Sealed(Signed receipt) implements ForRelay {
+        public Sealed {
+            requireNonNull(receipt);
+        }
+    }
 
     /** What the box's apps take of it, for the edge's metrics. */
     record Use(Usage usage) implements ToEdge {}

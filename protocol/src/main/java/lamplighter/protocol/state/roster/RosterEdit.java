@@ -111,6 +111,13 @@ final class RosterEdit {
         return this;
     }
 
+    /** Applies a change that has yet to be stored. The epoch stays, or an owner admitted in the next would seem to have left (rule 8). */
+    RosterEdit anticipate(Change change) {
+        applyToMembers(change);
+        applyToSlots(change);
+        return this;
+    }
+
     Roster finish() {
         List<Departure> departures = start.departures();
         if (!departed.isEmpty()) {

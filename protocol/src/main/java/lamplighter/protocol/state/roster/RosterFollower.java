@@ -6,12 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
-import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -61,6 +62,7 @@ public final class RosterFollower {
     private LocalTick readAt = LocalTick.LONG_AGO;
     private LocalTick lastReadBegan = LocalTick.LONG_AGO;
     private ProgressMark.Seen mark = ProgressMark.Seen.NONE;
+    private long markRevision;
 
     /** @param changed runs when the roster has a new epoch, or damage is found or cleared */
     public RosterFollower(Context context, Runnable changed) {
@@ -116,11 +118,6 @@ public final class RosterFollower {
         return head;
     }
 
-    /** Whether the entry is the roster, in the version that this node has and trusts. */
-    public boolean isAt(ListResult.Entry entry) {
-        return entry.key().equals(RosterHead.KEY) && entry.tag().equals(tag) && damage() == null;
-    }
-
     /** The store's clock in its latest reply. For records and messages, never for a decision. */
     public StoreTime storeNow() {
         return storeNow;
@@ -152,7 +149,7 @@ public final class RosterFollower {
         return stamp.since(lastRead).abs().plus(StoreTime.WOBBLE).compareTo(Timings.LONGEST_LEASE) >= 0;
     }
 
-    /** The progress mark in {@link #head}. A head without one counts as a mark of its own time that names nobody. */
+    /** The newest progress mark seen. A head without one counts as a mark of its own time that names nobody. */
     public ProgressMark.Seen mark() {
         return mark;
     }
@@ -200,6 +197,30 @@ public final class RosterFollower {
         }
     }
 
+    /**
+     * Takes a revision that came by another way than the bucket, if it leads on from this node's own. It counts as no read. A node
+     * that cannot read takes none, since it could not tell if the bucket went back.
+     */
+    public void accept(RosterUpdate update, Predicate<Signed> isAuthentic) {
+        if (head == null || damage() != null || unanswered().compareTo(BucketHealth.OUTAGE) > 0) {
+            return;
+        }
+        RosterHead next = update.onto(head).orElse(null);
+        if (next == null || !isAuthentic.test(update.receipt())) {
+            return;
+        }
+        if (update.mark() != null) {
+            noteMark(update.mark(), next.revision(), storeClock());
+        }
+        boolean news = next.epoch() != roster.epoch();
+        head = next;
+        tag = null; // It is not the stored body, so nothing may be written on top of it.
+        roster = requireNonNull(next.advance(roster));
+        if (news) {
+            changed.run();
+        }
+    }
+
     /** Abandons the read under way. For a node that is ending. */
     public void stop() {
         reader.cancel();
@@ -215,7 +236,11 @@ public final class RosterFollower {
 
     /** As above, for a successor of {@link #head}. */
     public void propose(RosterHead next, Consumer<Boolean> landed) {
-        var write = new Write(RosterHead.KEY, requireNonNull(tag), Json.encode(next));
+        if (tag == null) {
+            refresh(() -> landed.accept(false));
+            return;
+        }
+        var write = new Write(RosterHead.KEY, tag, Json.encode(next));
         ConditionalWrite.start(context, write, outcome -> {
             if (outcome instanceof ConditionalWrite.Landed(ETag newTag, StoreTime now)) {
                 if (damage == null && next.revision() > requireNonNull(head).revision()) {
@@ -300,7 +325,13 @@ public final class RosterFollower {
         } else if (read.revision() > head.revision()) {
             catchUp(read, found, roster);
         } else {
-            finish(); // Our own write overtook this read.
+            // Our own write, or a relayed one, has come first.
+            if (read.revision() == head.revision()) {
+                adopt(read, roster, found.tag(), found.modified());
+            } else if (read.progress() != null && read.revision() > markRevision) {
+                noteMark(read.progress(), read.revision(), storeNow);
+            }
+            finish();
         }
     }
 
@@ -346,9 +377,7 @@ public final class RosterFollower {
     private void adopt(RosterHead read, Roster next, ETag newTag, StoreTime at) {
         boolean news = next.epoch() != roster.epoch() || damage != null;
         ProgressMark progress = Objects.requireNonNullElse(read.progress(), new ProgressMark(at, List.of()));
-        if (!progress.equals(mark.mark())) {
-            mark = progress.seen(context.now(), storeNow, lastReadBegan);
-        }
+        noteMark(progress, read.revision(), storeNow);
         dateLead = Spans.max(Duration.ZERO, progress.at().since(at).minus(StoreTime.GRAIN));
         DamageReport evidence = head == null ? rememberedAgainst(read) : null;
         if (head == null && !isAtHome(next)) {
@@ -368,6 +397,13 @@ public final class RosterFollower {
         }
         if (news) {
             changed.run();
+        }
+    }
+
+    private void noteMark(ProgressMark progress, long revision, StoreTime now) {
+        markRevision = revision;
+        if (!progress.equals(mark.mark())) {
+            mark = progress.seen(context.now(), now, lastReadBegan);
         }
     }
 

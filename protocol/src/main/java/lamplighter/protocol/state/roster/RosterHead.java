@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises with every write
  * @param writes names the last few writes, this one last, so that a reader can tell a successor from a rival history
  * @param epoch the epoch that the last change made
+ * @param digest of every step since the last fresh start, each hashed onto those before it
  * @param snapshot null while the changes reach back to a fresh start
  * @param progress null until a warden has written one
  */
@@ -27,6 +28,7 @@ public record RosterHead(
         long revision,
         List<String> writes,
         long epoch,
+        String digest,
         @Nullable Snapshot snapshot,
         List<Step> steps,
         @Nullable ProgressMark progress) {
@@ -81,6 +83,11 @@ public record RosterHead(
             requireNonNull(change);
         }
 
+        /** The digest of a history that had that one before this step. */
+        String onto(String digest) {
+            return Receipt.digestOf(digest, this);
+        }
+
         /** A step from the future counts too, or a step back of the store's clock would let the head grow. */
         public boolean isOlderThan(Duration age, StoreTime now) {
             return now.since(at).abs().compareTo(age) > 0;
@@ -90,6 +97,7 @@ public record RosterHead(
     public RosterHead {
         requireNonNull(cluster);
         requireNonNull(writes);
+        requireNonNull(digest);
         boolean complete = snapshot == null
                 ? !steps.isEmpty() && steps.getFirst().change().floor() != null
                 : snapshot.epoch() >= epoch - steps.size() && snapshot.epoch() <= epoch;
@@ -106,30 +114,41 @@ public record RosterHead(
     public static RosterHead fresh(String cluster, String write, StoreTime now, Change restart) {
         long first = requireNonNull(restart.floor()) + 1;
         return new RosterHead(
-                cluster, first - 1, first, List.of(write), first, null, List.of(new Step(now, restart)), null);
+                cluster, first - 1, first, List.of(write), first, write, null, List.of(new Step(now, restart)), null);
     }
 
     /** The same roster under a new revision. */
     public RosterHead rewritten(String newWrite) {
-        return new RosterHead(cluster, floor, revision + 1, writesWith(newWrite), epoch, snapshot, steps, progress);
+        return new RosterHead(
+                cluster, floor, revision + 1, writesWith(newWrite), epoch, digest, snapshot, steps, progress);
     }
 
     public RosterHead marked(ProgressMark mark) {
-        return new RosterHead(cluster, floor, revision, writes, epoch, snapshot, steps, mark);
+        return new RosterHead(cluster, floor, revision, writes, epoch, digest, snapshot, steps, mark);
     }
 
     public RosterHead with(Change change, String newWrite, StoreTime now) {
+        var step = new Step(now, change);
         var longer = new ArrayList<>(steps);
-        longer.add(new Step(now, change));
+        longer.add(step);
         return new RosterHead(
-                cluster, floor, revision + 1, writesWith(newWrite), epoch + 1, snapshot, longer, progress);
+                cluster,
+                floor,
+                revision + 1,
+                writesWith(newWrite),
+                epoch + 1,
+                step.onto(digest),
+                snapshot,
+                longer,
+                progress);
     }
 
     /** Its revision is above the reporter's too, since {@code recover} starts above the halted one whatever the store's clock says. */
     RosterHead halted(DamageReport report, String newWrite, StoreTime now) {
         RosterHead next = with(Change.halting(report.reason()), newWrite, now);
         long above = Math.max(revision, report.revision()) + 1;
-        return new RosterHead(cluster, floor, above, next.writes, next.epoch, snapshot, next.steps, progress);
+        return new RosterHead(
+                cluster, floor, above, next.writes, next.epoch, next.digest, snapshot, next.steps, progress);
     }
 
     /** Points at the snapshot, and drops the changes that it covers and that every poller has had time to see. */
@@ -145,6 +164,7 @@ public record RosterHead(
                 revision,
                 writes,
                 epoch,
+                digest,
                 base,
                 List.copyOf(steps.subList(dropped, steps.size())),
                 progress);

@@ -18,6 +18,7 @@ import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.cluster.WitnessTerm;
+import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.ProgressMark;
 import lamplighter.protocol.state.roster.RevisionClock;
@@ -103,6 +104,12 @@ public final class BeatTable {
         if (member(box) != null) {
             of(box).reportedSilent(edge, context.now());
         }
+    }
+
+    /** Whether the beat last read or written under its name is its seal. */
+    public boolean showsSealOf(Departure gone) {
+        Beat beat = lastRead(gone.box());
+        return beat != null && beat.incarnation().equals(gone.incarnation()) && beat.isSealed();
     }
 
     /** Whether a box is waiting to be admitted. */

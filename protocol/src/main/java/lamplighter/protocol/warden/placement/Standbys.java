@@ -28,8 +28,6 @@ import lamplighter.protocol.state.roster.Roster;
  * tells which of them can write a binding. So does a slot whose class allows only its heir, while that beats.
  */
 public final class Standbys {
-    /** Of the spare rate, for the standbys to read the roster in. Beyond that, slots get none. */
-    private static final double READERS_SECONDS = 0.3;
 
     private static final double LEAST_ELSEWHERE = 1 / 3.0;
 
@@ -48,11 +46,7 @@ public final class Standbys {
         if (silent.isEmpty() && roster.standbys() == null) {
             return new int[0];
         }
-        // Each standby reads the roster once more than an heir would. Where it has few slots, that costs what it saves.
-        double affordable = READERS_SECONDS * roster.timings().spareRate();
-        long room = roster.members().size() - silent.size() <= affordable
-                ? Long.MAX_VALUE
-                : (long) affordable - roster.standbysSince(Roster.EMPTY).count();
+
         Predicate<Member> isAble =
                 overdue.or(suspect).negate().and(member -> !fitness.leaving().contains(member.number()));
         List<Member> able = fitness.lastResort().stream().filter(isAble).toList();
@@ -66,19 +60,19 @@ public final class Standbys {
             boolean standbyLeaves = fitness.leaving().contains(number);
             if ((able.isEmpty() && isLeftToUnwell(roster, slot, standbyLeaves))
                     || (silent.contains(roster.heirNumber(slot)) && onlyItsHeirMayRun(roster, slot, fitness, takers))) {
-                if (!roster.lacksStandby(slot) && (number != 0 || room-- > 0)) {
+                if (!roster.lacksStandby(slot)) {
                     pairs.add(slot).add(-roster.heirNumber(slot));
                 }
             } else if ((heir != null && !overdue.test(heir)) || (standbyLeaves && able.isEmpty())) {
                 pairs.add(slot).add(0);
             } else if (silent.contains(roster.heirNumber(slot))
-                    && (standby == null || standbyLeaves || overdue.test(standby))
-                    && (number != 0 || room-- > 0)) {
+                    && (standby == null || standbyLeaves || overdue.test(standby))) {
                 needy.add(slot);
             }
         }
         int[] placed = place(
                 roster,
+                fitness,
                 able,
                 needy.build().toArray(),
                 (members, slots) ->
@@ -90,14 +84,24 @@ public final class Standbys {
     }
 
     /**
-     * A box that has no claim to make cannot know that its site has lost the bindings, and looks well. So the slots of heirs
-     * on probation go to pools that have few such boxes, if those are a fair part of the fleet.
+     * The boxes of a lost site fall silent a moment apart, and one that has no claim to make cannot know that its site has lost the
+     * bindings. So the slots of a failing pool go to the others, if those are a fair part of the fleet. One that prefers a
+     * pool goes there while that has a box that beats.
      */
     private static int[] place(
-            Roster roster, List<Member> able, int[] slots, BiFunction<List<Member>, int[], int[]> placement) {
-        Predicate<Member> onProbation = member -> member.state() == BoxState.PROBATION;
-        IntPredicate behind = slot -> onProbation.test(requireNonNull(roster.heir(slot)));
-        List<Member> elsewhere = Fitness.outsidePoolsOf(onProbation, able, roster.members());
+            Roster roster,
+            Fitness fitness,
+            List<Member> able,
+            int[] slots,
+            BiFunction<List<Member>, int[], int[]> placement) {
+        Predicate<Member> failing = member ->
+                member.state() == BoxState.PROBATION || fitness.overdue().contains(member.number());
+        IntPredicate behind = slot -> {
+            Member heir = requireNonNull(roster.heir(slot));
+            return heir.state() == BoxState.PROBATION
+                    || (failing.test(heir) && roster.classOf(slot).constraint().prefer() == null);
+        };
+        List<Member> elsewhere = Fitness.outsidePoolsOf(failing, able, roster.members());
         if (elsewhere.size() == able.size() || elsewhere.size() < LEAST_ELSEWHERE * able.size()) {
             return placement.apply(able, slots);
         }

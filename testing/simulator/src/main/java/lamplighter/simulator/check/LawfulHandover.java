@@ -9,7 +9,7 @@ import lamplighter.simulator.store.Uplink;
 
 /**
  * A saved binding stands, unrenewed, for as long as its owner does (rules 4 and 9). It changes hands only once the owner
- * has released it or left the roster, and only by the new owner's own write. A recovery releases the slots of the
+ * has released it, been sealed or left the roster, and only by the new owner's own write. A recovery releases the slots of the
  * fleet that it has halted, and {@link OneServer} sees that their owners have stopped.
  */
 final class LawfulHandover extends Checker {
@@ -52,8 +52,9 @@ final class LawfulHandover extends Checker {
                 && !byOwner
                 && !byRecovery
                 && isMember(from)
+                && !isSealed(from)
                 && !history.harm().toRoster()) {
-            throw broken("%s took slot %d from %s/%s, which is in the roster and has not released it"
+            throw broken("%s took slot %d from %s/%s, which is in the roster, unsealed, and has not released it"
                     .formatted(writer, before.slot(), from.box(), from.incarnation()));
         }
     }
@@ -61,6 +62,11 @@ final class LawfulHandover extends Checker {
     private boolean isFrom(Uplink writer, Owner owner) {
         IncarnationHistory life = history.life(owner.incarnation());
         return life != null && life.agent().machine().uplink() == writer;
+    }
+
+    private boolean isSealed(Owner owner) {
+        IncarnationHistory life = history.life(owner.incarnation());
+        return life != null && life.isSealed();
     }
 
     private boolean isMember(Owner owner) {

@@ -16,6 +16,7 @@ public enum EdgeFault implements Fault {
     EDGE_SUSPEND,
     EDGE_CUT_BUCKET,
     EDGE_CUT_BOXES,
+    EDGE_FORGES_RECEIPTS,
     /** It is honest, but everything that it says and hears is stale. */
     EDGE_SLOW_LINKS,
     /** A box and some edges lose the bucket, while edges restart in turn, with disks that are whole, old or empty. */
@@ -39,6 +40,7 @@ public enum EdgeFault implements Fault {
             case EDGE_SUSPEND -> edge.suspend(schedule.faultLength(0.5, 60));
             case EDGE_CUT_BUCKET -> edge.uplink().cut(schedule.faultLength(1, 120));
             case EDGE_CUT_BOXES -> edge.isolate(schedule.faultLength(0.5, 120));
+            case EDGE_FORGES_RECEIPTS -> edge.lieFor(schedule.faultLength(10, 200));
             case EDGE_SLOW_LINKS -> schedule.slowLinks(edge);
             case EDGES_RESTART_IN_A_RIDE -> restartInARide(schedule);
         }

@@ -31,7 +31,10 @@ public final class Agent {
         this.apps = new ModelApps(this, machine);
         Context context = machine.contextOf(process);
         Mover mover = Mover.in(context);
-        this.box = new Box(context, profile, new Surroundings(apps.hosted, machine.memory, new PageMap(), mover));
+        this.box = new Box(
+                context,
+                profile,
+                new Surroundings(apps.hosted, machine.memory, new PageMap(), mover, new ModelSigner(profile.key())));
         process.afterEachTask(() -> {
             machine.fleet.observer().stepped(this);
             onlyTraffic = false;

@@ -21,7 +21,9 @@ import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.Routing;
 import lamplighter.protocol.state.link.EdgeProfile;
+import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.Refusal;
+import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.simulator.kernel.VirtualProcess;
@@ -39,6 +41,8 @@ public final class EdgeMachine extends Machine {
     private final HeldRequests held = new HeldRequests(20_000, Duration.ofSeconds(25));
     private final @Nullable VirtualDisk disk;
     private int keys;
+    private @Nullable Forger forger;
+    
     private int linksOpened;
 
     EdgeMachine(SimulatedFleet fleet, String name, String pool) {
@@ -79,8 +83,12 @@ public final class EdgeMachine extends Machine {
     public void powerOff() {
         super.powerOff();
         if (disk != null) {
-            disk.loseMark();
-        }
+            disk.loseMark(); } }
+
+    /** For a time it tampers with the receipts that it carries. It keeps all that it sees from now on, to replay them. */
+    public void lieFor(Duration length) {
+        forger = forger == null ? new Forger(this) : forger;
+        forger.lieFor(length);
     }
 
     /** Kills it, and empties its disk. */
@@ -172,12 +180,14 @@ public final class EdgeMachine extends Machine {
         var profile = new EdgeProfile(name(), pool(), name() + "#" + (disk == null ? ++keys : keys));
         Links links = (member, listener) -> {
             linksOpened++;
-            return new Connection(
-                            this,
-                            profile.key(),
-                            fleet.agentWithKey(member.profile().key()),
-                            listener)
-                    .edgeSide();
+            return tampering(
+                    member,
+                    new Connection(
+                                    this,
+                                    profile.key(),
+                                    fleet.agentWithKey(member.profile().key()),
+                                    listener)
+                            .edgeSide());
         };
         context = contextOf(process);
         control = new ControlPlane(
@@ -190,6 +200,24 @@ public final class EdgeMachine extends Machine {
         changes = new HostChanges(context, new Orders(context, control::tellOwner), control.catalog()::page);
         process.execute(new CatalogMaintenance(context, control.catalog(), changes)::start);
         process.execute(new SlotSplit(context, control.catalog(), changes)::start);
+    }
+
+    private Link<ToBox> tampering(Member box, Link<ToBox> link) {
+        return new Link<>() {
+            @Override
+            public void send(ToBox message) {
+                if (forger == null) {
+                    link.send(message);
+                } else {
+                    forger.send(box, message, link);
+                }
+            }
+
+            @Override
+            public void close() {
+                link.close();
+            }
+        };
     }
 
     private final class Upstreams implements ControlPlane.Upstreams {

@@ -1,0 +1,67 @@
+package lamplighter.protocol.routing;
+
+import java.util.List;
+import lamplighter.protocol.state.link.ToBox;
+import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.protocol.state.roster.Receipt;
+import lamplighter.protocol.state.roster.RosterFollower;
+import lamplighter.protocol.state.roster.RosterHead;
+import lamplighter.protocol.state.roster.RosterUpdate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries wardens' receipts to the boxes (rule 13). They come over a link that is pinned to their signer's key, so the edge
+ * checks no signature itself.
+ */
+final class RosterRelay {
+    private record Newest(Receipt.Revision signed, RosterUpdate update) {}
+
+    private final RosterFollower follower;
+    private final BoxSessions sessions;
+    private @Nullable Newest newest;
+
+    RosterRelay(RosterFollower follower, BoxSessions sessions) {
+        this.follower = follower;
+        this.sessions = sessions;
+    }
+
+    void received(BoxSession from, ToEdge.ForRelay message) {
+        RosterHead head = follower.head();
+        if (head == null) {
+            return;
+        }
+        switch (message) {
+            case ToEdge.RosterWritten(var update) ->
+                update.receipt().read(Receipt.Revision.class, head).ifPresent(signed -> written(signed, update));
+            case ToEdge.Sealed(var receipt) ->
+                receipt.read(Receipt.Seals.class, head)
+                        .ifPresent(seals -> sessions.tell(seals.heirs().values(), new ToBox.Sealed(receipt)));
+            case ToEdge.RosterQuery query -> from.send(new ToBox.RosterAnswer(query.serial(), answer(query, head)));
+        }
+    }
+
+    private void written(Receipt.Revision signed, RosterUpdate update) {
+        if (newest == null || signed.revision() > newest.signed.revision()) {
+            newest = new Newest(signed, update);
+        }
+        follower.accept(update, _ -> true);
+        follower.reach(signed.epoch(), () -> {});
+    }
+
+    private @Nullable RosterUpdate answer(ToEdge.RosterQuery query, RosterHead head) {
+        List<RosterHead.Step> steps = head.steps();
+        long base = head.epoch() - steps.size();
+        if (newest == null
+                || follower.damage() != null
+                || newest.signed.revision() <= query.revision()
+                || query.epoch() < base
+                || query.epoch() > newest.signed.epoch()
+                || newest.signed.epoch() > head.epoch()) {
+            return null;
+        }
+        return new RosterUpdate(
+                newest.update.receipt(),
+                steps.subList((int) (query.epoch() - base), (int) (newest.signed.epoch() - base)),
+                query.withMark() ? newest.update.mark() : null);
+    }
+}
