@@ -67,7 +67,7 @@ class FormatTest {
                         "touched":{"1":4},"drained":["b2"],"departures":[%s],\
                         "classes":[{"of":{"constraint":{"pools":["eu"],"labels":{"disk":"ssd"}},"apart":true},"slots":[1]}]}""".formatted(SETTINGS, MEMBER, DEPARTURE)),
                 new Golden(RosterHead.class, """
-                        {"cluster":"c","floor":0,"revision":12,"writes":["v","w"],"epoch":5,\
+                        {"cluster":"c","floor":0,"revision":12,"writes":["v","w"],"epoch":5,"digest":"d",\
                         "snapshot":{"epoch":4,"id":"s"},"steps":[{"at":1800000000000,"change":{"left":[%s],\
                         "joined":[%s],"states":{"2":"DRAINING"},"heirs":[0,7],"slots":2,"touched":[1],\
                         "drained":{"b2":true},"settings":%s,"halt":"why","floor":4}}]}""".formatted(DEPARTURE, MEMBER, SETTINGS)),

@@ -77,7 +77,7 @@ final class RosterQueries {
         RosterHead head = requireNonNull(follower.head());
         waiting.add(then);
         timeout = context.after(PATIENCE, this::proceed);
-        edges.send(edge, new ToEdge.RosterQuery(++serial, head.revision(), head.epoch(), withMark));
+        edges.send(edge::equals, new ToEdge.RosterQuery(++serial, head.revision(), head.epoch(), withMark));
     }
 
     private void proceed() {

@@ -36,7 +36,6 @@ public final class WardenRole {
             String box,
             Supplier<String> incarnation,
             BiConsumer<Predicate<String>, ToEdge> sendToEdge,
-            
             Announcer announcer,
             Mover mover) {
         this.announcer = announcer;

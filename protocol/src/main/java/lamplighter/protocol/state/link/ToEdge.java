@@ -10,9 +10,9 @@ import java.util.List;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.DamageReport;
-import org.jspecify.annotations.Nullable;
 import lamplighter.protocol.state.roster.RosterUpdate;
 import lamplighter.protocol.state.roster.Signed;
+import org.jspecify.annotations.Nullable;
 
 /** What a box says to an edge. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")

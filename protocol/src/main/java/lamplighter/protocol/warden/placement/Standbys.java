@@ -2,10 +2,11 @@ package lamplighter.protocol.warden.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.IntPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +31,9 @@ import lamplighter.protocol.state.roster.Roster;
 public final class Standbys {
 
     private static final double LEAST_ELSEWHERE = 1 / 3.0;
+
+    /** Of the fleet. If fewer boxes took all the orphans, rebalancing would move many again. */
+    private static final double LEAST_IN_CALM_POOLS = 0.4;
 
     private Standbys() {}
 
@@ -94,23 +98,27 @@ public final class Standbys {
             List<Member> able,
             int[] slots,
             BiFunction<List<Member>, int[], int[]> placement) {
-        Predicate<Member> failing = member ->
-                member.state() == BoxState.PROBATION || fitness.overdue().contains(member.number());
-        IntPredicate behind = slot -> {
-            Member heir = requireNonNull(roster.heir(slot));
-            return heir.state() == BoxState.PROBATION
-                    || (failing.test(heir) && roster.classOf(slot).constraint().prefer() == null);
-        };
-        List<Member> elsewhere = Fitness.outsidePoolsOf(failing, able, roster.members());
-        if (elsewhere.size() == able.size() || elsewhere.size() < LEAST_ELSEWHERE * able.size()) {
-            return placement.apply(able, slots);
+        List<Member> all = roster.members();
+        Predicate<Member> onProbation = member -> member.state() == BoxState.PROBATION;
+        List<Member> prompt = Fitness.outsidePoolsOf(onProbation, able, all);
+        List<Member> calm = Fitness.outsidePoolsOf(member -> fitness.overdue().contains(member.number()), able, all);
+
+        var byTakers = new LinkedHashMap<List<Member>, IntStream.Builder>();
+        Function<List<Member>, IntStream.Builder> slotsFor =
+                takers -> byTakers.computeIfAbsent(takers, _ -> IntStream.builder());
+        IntStream.Builder ofTheSlow = slotsFor.apply(prompt.size() < LEAST_ELSEWHERE * able.size() ? able : prompt);
+        IntStream.Builder preferring = slotsFor.apply(able);
+        IntStream.Builder others = slotsFor.apply(calm.size() < LEAST_IN_CALM_POOLS * all.size() ? able : calm);
+        for (int slot : slots) {
+            if (onProbation.test(requireNonNull(roster.heir(slot)))) {
+                ofTheSlow.add(slot);
+            } else {
+                (roster.classOf(slot).constraint().prefer() == null ? others : preferring).add(slot);
+            }
         }
-        return IntStream.concat(
-                        IntStream.of(placement.apply(
-                                elsewhere, IntStream.of(slots).filter(behind).toArray())),
-                        IntStream.of(placement.apply(
-                                able,
-                                IntStream.of(slots).filter(behind.negate()).toArray())))
+        return byTakers.entrySet().stream()
+                .flatMapToInt(group -> IntStream.of(
+                        placement.apply(group.getKey(), group.getValue().build().toArray())))
                 .toArray();
     }
 

@@ -42,7 +42,7 @@ public final class EdgeMachine extends Machine {
     private final @Nullable VirtualDisk disk;
     private int keys;
     private @Nullable Forger forger;
-    
+
     private int linksOpened;
 
     EdgeMachine(SimulatedFleet fleet, String name, String pool) {
@@ -83,7 +83,9 @@ public final class EdgeMachine extends Machine {
     public void powerOff() {
         super.powerOff();
         if (disk != null) {
-            disk.loseMark(); } }
+            disk.loseMark();
+        }
+    }
 
     /** For a time it tampers with the receipts that it carries. It keeps all that it sees from now on, to replay them. */
     public void lieFor(Duration length) {

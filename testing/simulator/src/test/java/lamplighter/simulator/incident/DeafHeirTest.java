@@ -3,6 +3,7 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Consumer;
+import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,21 +22,54 @@ class DeafHeirTest extends Incident {
         anotherHeirTakesOverFrom(deaf -> deaf.uplink().throttle("get ", FOR_GOOD));
     }
 
-    private void anotherHeirTakesOverFrom(Consumer<BoxMachine> deafen) {
+    @Test
+    void oneThatHearsOfTheSealFromAnEdgeServes() {
         open(6, 1);
         BoxMachine dead = owner();
+        BoxMachine deaf = standbyAfterTheDeathOf(dead);
+
+        deaf.uplink().delayRequests("get roster", FOR_GOOD, FOR_GOOD);
+
+        runUntilShopLeaves(dead);
+        assertThat(owner()).isEqualTo(deaf);
+        for (int i = 0; i < 12; i++) {
+            runFor(10);
+            assertThat(get()).isInstanceOf(Answer.Served.class);
+        }
+    }
+
+    @Test
+    void soItDoesWhenItHearsOfTheSealAndCannotReadTheBinding() {
+        open(6, 1);
+        BoxMachine dead = owner();
+        BoxMachine deaf = standbyAfterTheDeathOf(dead);
+
+        deaf.uplink().delayRequests("get ", FOR_GOOD, FOR_GOOD);
+
+        runUntilShopLeaves(dead);
+        assertThat(owner()).isNotEqualTo(deaf);
+    }
+
+    private void anotherHeirTakesOverFrom(Consumer<BoxMachine> deafen) {
+        open(6, 0);
+        BoxMachine dead = owner();
+        BoxMachine deaf = standbyAfterTheDeathOf(dead);
+
+        deafen.accept(deaf);
+
+        runUntilShopLeaves(dead);
+        assertThat(owner()).isNotEqualTo(deaf);
+    }
+
+    private BoxMachine standbyAfterTheDeathOf(BoxMachine dead) {
         dead.powerOff();
         runUntil(() -> history.roster().standbyNumber(shop().slot()) != 0);
         String standby = history.roster()
                 .member(history.roster().standbyNumber(shop().slot()))
                 .box();
-        BoxMachine deaf = fleet.boxes().stream()
+        return fleet.boxes().stream()
                 .filter(box -> box.name().equals(standby))
                 .findFirst()
                 .orElseThrow();
-
-        deafen.accept(deaf);
-        runUntilShopLeaves(dead);
-        assertThat(owner()).isNotEqualTo(deaf);
     }
 }

@@ -26,6 +26,8 @@ class SilentBoxTest extends Incident {
         open(4, 1);
         visit(1);
         owner().powerOff();
+        // Or the claim may land before the roster does, and the edge never know of an orphan.
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("put apps/", seconds(0.3), FOR_GOOD));
 
         List<Answer> answers = visit(12);
 
