@@ -83,7 +83,7 @@ final class FakeFleet implements Fleet {
                 null,
                 null,
                 null,
-                SlotClasses.NONE);
+                SlotClasses.NONE, null);
     }
 
     @Override

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param standbys pairs of a slot and its entry in {@link Roster#standbys}
  * @param rideNotice a longer ride that is about to be set, in milliseconds
  * @param classes slots, and their class from now on
+ * @param proposedMove see {@link Roster#proposedMove}
  */
 public record Change(
         @Nullable List<Departure> left,
@@ -39,22 +40,22 @@ public record Change(
         int @Nullable [] standbys,
         @Nullable ColdStart start,
         @Nullable Long rideNotice,
-        @Nullable List<SlotClasses.Group> classes) {
+        @Nullable List<SlotClasses.Group> classes, @Nullable String proposedMove) {
 
     public static final Change NONE =
-            new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
+            new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
 
     public static Change ofMembers(List<Departure> left, List<Member> joined, SortedMap<Integer, BoxState> states) {
-        return new Change(left, joined, states, null, null, null, null, null, null, null, null, null, null, null, null);
+        return new Change(left, joined, states, null, null, null, null, null, null, null, null, null, null, null, null, null);
     }
 
     /** Slots 0 to {@code count - 1} are in use. Their objects must exist already. The count never falls. */
     public static Change opening(int count, @Nullable InitialBindings blanks) {
-        return new Change(null, null, null, null, count, null, null, null, null, null, blanks, null, null, null, null);
+        return new Change(null, null, null, null, count, null, null, null, null, null, blanks, null, null, null, null, null);
     }
 
     public static Change touching(int... slots) {
-        return new Change(null, null, null, null, null, slots, null, null, null, null, null, null, null, null, null);
+        return new Change(null, null, null, null, null, slots, null, null, null, null, null, null, null, null, null, null);
     }
 
     public static Change draining(Map<String, Boolean> drained) {
@@ -73,19 +74,23 @@ public record Change(
                 null,
                 null,
                 null,
-                null);
+                null, null);
     }
 
     public static Change setting(Settings settings) {
-        return new Change(null, null, null, null, null, null, null, settings, null, null, null, null, null, null, null);
+        return new Change(null, null, null, null, null, null, null, settings, null, null, null, null, null, null, null, null);
     }
 
     public static Change announcingRide(long millis) {
-        return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, millis, null);
+        return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, millis, null, null);
     }
 
-    public static Change halting(String reason) {
-        return new Change(null, null, null, null, null, null, null, null, reason, null, null, null, null, null, null);
+    public static Change proposingMove(String id) {
+ return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, id);
+}
+
+public static Change halting(String reason) {
+        return new Change(null, null, null, null, null, null, null, null, reason, null, null, null, null, null, null, null);
     }
 
     /** A roster with no members: the first, or the one after a recovery. See {@link RosterHead#fresh}. */
@@ -93,7 +98,7 @@ public record Change(
         var names = new TreeMap<String, Boolean>();
         drained.forEach(box -> names.put(box, true));
         return new Change(
-                null, null, null, null, slots, null, names, settings, null, floor, null, null, null, null, null);
+                null, null, null, null, slots, null, names, settings, null, floor, null, null, null, null, null, null);
     }
 
     public Change starting(ColdStart cold) {
@@ -112,7 +117,7 @@ public record Change(
                 standbys,
                 cold,
                 rideNotice,
-                classes);
+                classes, proposedMove);
     }
 
     public Change withHeirs(int[] pairs) {
@@ -131,7 +136,7 @@ public record Change(
                 standbys,
                 start,
                 rideNotice,
-                classes);
+                classes, proposedMove);
     }
 
     public Change withStandbys(int[] pairs) {
@@ -151,7 +156,7 @@ public record Change(
                 named,
                 start,
                 rideNotice,
-                classes);
+                classes, proposedMove);
     }
 
     public Change classing(SlotClass given, int... ofSlots) {
@@ -175,7 +180,7 @@ public record Change(
                 standbys,
                 start,
                 rideNotice,
-                groups.isEmpty() ? null : groups);
+                groups.isEmpty() ? null : groups, proposedMove);
     }
 
     /** A warden's change in one line. */

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param heirChanges null until a slot has had an heir
  * @param start the last one; null before the first
  * @param classes which apps each slot is for
+ * @param proposedMove the last move to another bucket that nodes were asked to check
  */
 public record Roster(
         long epoch,
@@ -58,7 +59,7 @@ public record Roster(
         @Nullable Riders riders,
         @Nullable HeirChanges heirChanges,
         @Nullable ColdStart start,
-        SlotClasses classes) {
+        SlotClasses classes, @Nullable String proposedMove) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
@@ -83,7 +84,7 @@ public record Roster(
             null,
             null,
             null,
-            SlotClasses.NONE);
+            SlotClasses.NONE, null);
 
     static final int DEPARTURES_KEPT = 256;
 
