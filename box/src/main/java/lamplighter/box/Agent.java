@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.box.apps.AppMetrics;
 import lamplighter.box.apps.RequestGate;
@@ -29,6 +30,8 @@ import lamplighter.protocol.agent.slots.PageCache;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.transport.BoxPort;
 import lamplighter.transport.http.Limits;
@@ -116,10 +119,16 @@ public final class Agent implements AutoCloseable {
                                 refused.complete(objection.get());
                             } else if (!leaving) {
                                 box.start();
+                                TargetCheck.startOnBox(node.context(), node.buckets(), settings.name(), box::roster);
                             }
                         },
                         node.context().scheduler());
         return refused;
+    }
+
+    /** See {@link Node#onMove}. */
+    void onMove(Consumer<BucketMove> listener) {
+        node.onMove(listener);
     }
 
     public Roster roster() {

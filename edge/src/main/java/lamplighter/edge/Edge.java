@@ -16,6 +16,7 @@ import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeProfile;
+import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
@@ -55,6 +56,7 @@ final class Edge implements AutoCloseable {
         control = new ControlPlane(
                 context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams(), disk);
         context.scheduler().execute(control::preload);
+        context.scheduler().execute(() -> TargetCheck.startOnEdge(context, node.buckets(), name, control::roster));
         var view = new FleetView(control);
         proxyLoops = EventLoops.create("proxy", options.threads());
         var proxy = new Proxy(control.router(), options.trusted(), options.heldRequests(), node.metrics());

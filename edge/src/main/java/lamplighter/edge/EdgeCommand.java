@@ -114,6 +114,7 @@ public final class EdgeCommand implements Callable<Integer> {
                         proxy,
                         admin)) {
             HostPort adminAddress = admin.start();
+            node.onMove(writer::follow);
             var address =
                     new HostPort(listen.host(), edge.start(listen.resolve()).getPort());
             log.log(

@@ -88,13 +88,13 @@ public final class BucketOptions {
         return arguments;
     }
 
-    static final class LocationConverter extends Parsing<Location> {
+    public static final class LocationConverter extends Parsing<Location> {
         LocationConverter() {
             super(Location::parse);
         }
     }
 
-    static final class EndpointConverter extends Parsing<URI> {
+    public static final class EndpointConverter extends Parsing<URI> {
         EndpointConverter() {
             super(StoreConfig::parseEndpoint);
         }

@@ -39,6 +39,17 @@ final class MeteredBucket implements Bucket {
         }
     }
 
+    private MeteredBucket(Bucket bucket, MeteredBucket meters) {
+        this.bucket = bucket;
+        requests = meters.requests;
+        latency = meters.latency;
+    }
+
+    /** Counts the calls to another bucket with these. */
+    Bucket also(Bucket other) {
+        return new MeteredBucket(other, this);
+    }
+
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
         bucket.get(key, known, metered("get", reply));

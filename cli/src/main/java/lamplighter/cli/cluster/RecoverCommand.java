@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 public final class RecoverCommand extends RecoveringCommand {
     @Override
     protected int run() {
-        createBucket();
+        createBucket(node(), location());
         report(
                 "Recovered",
                 await(context -> Recovery.run(context, riders(), progress())),

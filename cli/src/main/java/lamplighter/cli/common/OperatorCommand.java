@@ -22,6 +22,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.s3.BucketAdmin;
 import lamplighter.s3.Location;
+import lamplighter.s3.StoreConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -58,13 +59,18 @@ public abstract class OperatorCommand implements Callable<Integer> {
     protected final Node node() {
         if (node == null) {
             node = new Node(Role.CLI, spec.name(), bucket.config(), Clock.systemUTC());
+            node.refuseOldAddress();
         }
         return node;
     }
 
     /** Starts the action on the protocol thread, and throws what it fails with. */
     protected final <T> T await(Function<Context, CompletableFuture<T>> action) {
-        Context context = node().context();
+        return await(node(), action);
+    }
+
+    protected final <T> T await(Node on, Function<Context, CompletableFuture<T>> action) {
+        Context context = on.context();
         try {
             return CompletableFuture.completedFuture(context)
                     .thenComposeAsync(action, context.scheduler())
@@ -98,12 +104,16 @@ public abstract class OperatorCommand implements Callable<Integer> {
         return progress;
     }
 
-    protected final void createBucket() {
+    protected static void createBucket(Node node, Location location) {
         try {
-            node().bucketAdmin().createIfMissing();
+            node.bucketAdmin().createIfMissing();
         } catch (BucketAdmin.Failed e) {
-            throw new IllegalStateException("cannot reach or make " + location() + ": " + e.getMessage(), e);
+            throw new IllegalStateException("cannot reach or make " + location + ": " + e.getMessage(), e);
         }
+    }
+
+    protected final StoreConfig config() {
+        return bucket.config();
     }
 
     protected final Location location() {

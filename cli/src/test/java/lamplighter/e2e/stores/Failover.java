@@ -55,20 +55,22 @@ final class Failover {
         assertThat(nodes.values()).allSatisfy(node -> assertThat(node.log()).doesNotContain(" ERROR "));
     }
 
-    private static void ok(Launcher launcher, String... arguments) {
+    static void ok(Launcher launcher, String... arguments) {
         var result = launcher.run(arguments);
         assertThat(result.exit()).as("%s: %s", List.of(arguments), result).isZero();
     }
 
     private Daemon start(Launcher launcher, String role, String name, String... flags) {
+        return nodes.computeIfAbsent(name, _ -> node(launcher, role, name, flags));
+    }
+
+    static Daemon node(Launcher launcher, String role, String name, String... flags) {
         String listen = Launcher.freeAddress();
         String admin = Launcher.freeAddress();
         var arguments =
                 new ArrayList<>(List.of(role, "--name", name, "--pool", "p", "--listen", listen, "--admin", admin));
         arguments.addAll(List.of(flags));
         Path log = launcher.dir().resolve(name + ".log");
-        var node = new Daemon(name, launcher.start(log, arguments.toArray(String[]::new)), listen, admin, log);
-        nodes.put(name, node);
-        return node;
+        return new Daemon(name, launcher.start(log, arguments.toArray(String[]::new)), listen, admin, log);
     }
 }

@@ -87,7 +87,7 @@ final class Server implements AutoCloseable {
         return new Server(dir, port, variables, command).ready();
     }
 
-    /** It also has a user for each role in {@code deploy/policies}, for a bucket named {@code guarded}. */
+    /** It also has a user for each role in {@code deploy/policies}, for buckets whose names begin with {@code guarded}. */
     static Server seaweedFs(Path dir) throws Exception {
         var config = JsonNodeFactory.instance.objectNode();
         List.of("Admin", "Read", "Write", "List")
@@ -97,7 +97,7 @@ final class Server implements AutoCloseable {
         for (String role : List.of("box", "edge", "operator")) {
             String policy = Files.readString(Tools.CHECKOUT.resolve("deploy/policies/" + role + ".json"));
             // It takes a listing's prefix for part of the bucket's name.
-            String document = policy.replace("YOUR-BUCKET\"", "YOUR-BUCKET*\"").replace("YOUR-BUCKET", "guarded");
+            String document = policy.replace("YOUR-BUCKET", "guarded*");
             iam.withArrayProperty("policies")
                     .addObject()
                     .put("name", role)

@@ -83,7 +83,8 @@ final class FakeFleet implements Fleet {
                 null,
                 null,
                 null,
-                SlotClasses.NONE, null);
+                SlotClasses.NONE,
+                null);
     }
 
     @Override

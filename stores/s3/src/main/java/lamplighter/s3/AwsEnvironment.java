@@ -4,6 +4,8 @@ import java.net.URI;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -16,6 +18,9 @@ record AwsEnvironment(Variables variables) {
     /** The region that every other store accepts, and the one region of AWS that is never spelt out. */
     static final String DEFAULT_REGION = "us-east-1";
 
+    /** Such an endpoint takes only signatures for its own region, which need not be the environment's after a move. */
+    private static final Pattern REGIONAL_HOST = Pattern.compile("s3\\.([a-z0-9-]+)\\.amazonaws\\.com");
+
     private static String parseRegion(String text) {
         if (!text.matches("[A-Za-z0-9_-]{1,63}")) {
             throw new IllegalArgumentException("'" + text + "' is not a region, such as eu-west-1");
@@ -26,10 +31,12 @@ record AwsEnvironment(Variables variables) {
     /** How to reach the bucket. An endpoint that is given wins over the environment's. */
     StoreConfig config(Location location, @Nullable URI given, Dialect dialect) {
         URI endpoint = given != null ? given : endpoint().orElse(null);
-        String region = region();
+        Matcher regional = REGIONAL_HOST.matcher(endpoint == null ? "" : endpoint.getHost());
+        String region = regional.matches() ? regional.group(1) : region();
         Address address = endpoint == null
                 ? Address.onAws(location.bucket(), region, isOn("use_fips_endpoint"), isOn("use_dualstack_endpoint"))
                 : Address.of(location.bucket(), endpoint, dialect.virtualHost());
+
         return StoreConfig.of(location, endpoint, address, new S3Api(region, credentials(), dialect), variables);
     }
 

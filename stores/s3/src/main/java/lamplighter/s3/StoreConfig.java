@@ -4,6 +4,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.Map;
+import lamplighter.protocol.state.move.BucketAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,15 @@ public record StoreConfig(
                 api,
                 variables.first("AWS_CA_BUNDLE").map(Path::of).orElse(null),
                 proxy);
+    }
+
+    /** Another bucket, reached as this one is where the service is the same. */
+    public StoreConfig at(BucketAddress other, Map<String, String> environment) {
+        return of(
+                Location.parse(other.bucket()),
+                other.endpoint() == null ? null : parseEndpoint(other.endpoint()),
+                api instanceof S3Api s3 ? s3.dialect() : Dialect.PLAIN,
+                environment);
     }
 
     /** Whether it may have a path is for the service to say. */

@@ -225,6 +225,9 @@ public final class BeatWriter {
         } else if (beat.sequence() > sequenceAtLastLanding) {
             context.report(Event.BEAT_RECOGNISED, "a beat whose reply was lost had landed");
             landed(beat.sequence(), foundTag);
+        } else if (beat.sequence() == acknowledgedSequence && acknowledgedSequence > 0) {
+            tag = foundTag; // It has moved to another bucket.
+            beat();
         } else {
             body.stopped("its beat was replaced by a stray copy of an old one");
         }

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The exception is a beat whose listed version is old. SeaweedFS goes on listing a deleted object's version from before
  * versioning was turned on, so that call would fail for ever. Beats that old are deleted anyway, and a lost beat is no damage.
  */
-final class CheckedGet {
+public final class CheckedGet {
     private static final String BEATS = "beats/";
     private static final Duration OLD_BEAT = Duration.ofMinutes(2);
 
     private CheckedGet() {}
 
-    static void send(Bucket bucket, String key, @Nullable ETag known, Consumer<GetResult> reply) {
+    public static void send(Bucket bucket, String key, @Nullable ETag known, Consumer<GetResult> reply) {
         bucket.get(key, known, result -> {
             if (result instanceof GetResult.Missing) {
                 confirm(bucket, key, null, reply);

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.Write;
@@ -66,6 +68,20 @@ public final class Futures {
             }
         };
         ReadModifyWrite.start(context, key, caught, _ -> result.complete(null));
+        return result;
+    }
+
+    /** Repeats a step of several calls, as {@link HedgedRetry} does one. The step is given what to do with a failure, and with its result. */
+    public static <T> CompletableFuture<T> retried(Context context, BiConsumer<Consumer<Failure>, Consumer<T>> step) {
+        var result = new CompletableFuture<T>();
+        HedgedRetry.<Object>read(
+                context,
+                Backoff.usual(context),
+                attempt -> step.accept(attempt::accept, value -> {
+                    attempt.accept(value);
+                    result.complete(value);
+                }),
+                _ -> {});
         return result;
     }
 

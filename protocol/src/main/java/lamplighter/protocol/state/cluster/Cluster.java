@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import lamplighter.protocol.kernel.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The object that says that a bucket is ours, and in which format. Every node and command reads it as it starts.
  *
  * @param upgrading whether the bucket still holds an older format, whose releases can no longer start
- * @param root for a converted cluster, the prefix under which it lies, with an object like this of its own
+ * @param root for a converted or moved cluster, the prefix under which it lies, with an object like this of its own
+ * @param arriving whether it is still on its way here from another bucket
+ * @param arrival present once it has come
  */
 public record Cluster(
         int format,
@@ -20,7 +23,23 @@ public record Cluster(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean upgrading,
 
-        @Nullable String root) {
+        @Nullable String root,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean arriving,
+
+        @Nullable Arrival arrival) {
+    /**
+     * A bucket is told from a copy by the stamp on the object under the root. A move is no copy, so while that object has the
+     * stamp that the move gave it, it is shown with the one that it had before.
+     */
+    public record Arrival(StoreTime stamp, StoreTime formerStamp) {
+        public Arrival {
+            requireNonNull(stamp);
+            requireNonNull(formerStamp);
+        }
+    }
+
     public static final String KEY = "cluster";
     public static final int FORMAT = 3;
 
@@ -38,6 +57,15 @@ public record Cluster(
         this(format, id, false, null);
     }
 
+    public Cluster(int format, String id, boolean upgrading, @Nullable String root) {
+        this(format, id, upgrading, root, false, null);
+    }
+
+    /** Whether the objects beside this one, or under its root, may be used. */
+    public boolean isReady() {
+        return !needsUpgrade() && !arriving;
+    }
+
     public boolean needsUpgrade() {
         return format < FORMAT || (format == FORMAT && upgrading);
     }
@@ -49,6 +77,8 @@ public record Cluster(
         } else if (format < FORMAT) {
             return "the bucket has format %d, and this release uses format %d: run 'lamplighter cluster upgrade'"
                     .formatted(format, FORMAT);
+        } else if (arriving) {
+            return "a cluster is being moved to this bucket; if that was interrupted, run 'lamplighter cluster move' again, with the old address";
         } else if (upgrading) {
             return "the bucket is being converted; if that was interrupted, run 'lamplighter cluster upgrade' again";
         }

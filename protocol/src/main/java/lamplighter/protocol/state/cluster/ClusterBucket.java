@@ -30,9 +30,21 @@ public final class ClusterBucket implements Bucket {
 
     private final Bucket whole;
     private @Nullable Bucket found;
+    private Cluster.@Nullable Arrival arrival;
 
     public ClusterBucket(Bucket whole) {
         this.whole = whole;
+    }
+
+    /** For a cluster that is on its way to that root. */
+    public ClusterBucket(Bucket whole, String root) {
+        this(whole);
+        found = new PrefixedBucket(whole, root);
+    }
+
+    /** The next call begins with the cluster object. */
+    public void findAgain() {
+        found = null;
     }
 
     @Override
@@ -44,8 +56,16 @@ public final class ClusterBucket implements Bucket {
                     if (result instanceof GetResult.Missing && !bucket.equals(whole) && POLLED.contains(key)) {
                         followRestore();
                     }
-                    reply.accept(result);
+                    reply.accept(key.equals(Cluster.KEY) ? withFormerStamp(result) : result);
                 }));
+    }
+
+    private GetResult withFormerStamp(GetResult result) {
+        return arrival != null
+                        && result instanceof GetResult.Found object
+                        && object.modified().equals(arrival.stamp())
+                ? new GetResult.Found(object.body(), object.tag(), arrival.formerStamp(), object.now())
+                : result;
     }
 
     @Override
@@ -74,7 +94,7 @@ public final class ClusterBucket implements Bucket {
         };
         Consumer<String> reject = why -> failed.accept(new Failure(Failure.Kind.REJECTED, why));
         Consumer<Cluster> follow = cluster -> {
-            if (!cluster.needsUpgrade()) {
+            if (cluster.isReady()) {
                 use.accept(placeOf(cluster));
             } else if (toRead.equals(Cluster.KEY)) {
                 call.accept(whole);
@@ -95,7 +115,7 @@ public final class ClusterBucket implements Bucket {
                 Cluster.KEY,
                 _ -> {},
                 cluster -> {
-                    if (!cluster.needsUpgrade()) {
+                    if (cluster.isReady()) {
                         found = placeOf(cluster);
                     }
                 },
@@ -103,6 +123,7 @@ public final class ClusterBucket implements Bucket {
     }
 
     private Bucket placeOf(Cluster cluster) {
+        arrival = cluster.arrival();
         return cluster.root() == null || cluster.format() > Cluster.FORMAT
                 ? whole
                 : new PrefixedBucket(whole, cluster.root());

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
@@ -17,6 +18,7 @@ import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.cluster.MoveAnswer;
 import lamplighter.protocol.state.roster.DamageReport;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class EdgeDirectory {
      * @param seen when each name was last known to be running; see {@link EdgeRegistration}
      * @param reports by the edge's name; see {@link ReachReports}
      * @param damage an edge's proof that the bucket went backwards, for a box to halt the roster on
+     * @param answers to the last move that was proposed, by the edge's name
      */
     public record Listing(
             String write,
@@ -49,26 +52,36 @@ public final class EdgeDirectory {
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
             Map<String, ReachReports.Report> reports,
 
-            @Nullable DamageReport damage) {
-        private static final Listing NONE = new Listing("", List.of(), Map.of(), Map.of(), null);
+            @Nullable DamageReport damage,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            Map<String, MoveAnswer> answers) {
+        private static final Listing NONE = new Listing("", List.of(), Map.of(), Map.of(), null, Map.of());
 
         public Listing {
             requireNonNull(edges);
         }
 
         public Listing withReports(Map<String, ReachReports.Report> others) {
-            return new Listing(write, edges, seen, others, damage);
+            return new Listing(write, edges, seen, others, damage, answers);
         }
 
         public Listing withDamage(DamageReport report) {
-            return new Listing(write, edges, seen, reports, report);
+            return new Listing(write, edges, seen, reports, report, answers);
+        }
+
+        public Listing withAnswer(String edge, MoveAnswer answer) {
+            var current = new TreeMap<>(answers);
+            current.values().removeIf(other -> !other.move().equals(answer.move()));
+            current.put(edge, answer);
+            return new Listing(write, edges, seen, reports, damage, current);
         }
 
         public Write replacing(GetResult.@Nullable Found found, String newWrite) {
             return new Write(
                     KEY,
                     found == null ? null : found.tag(),
-                    Json.encode(new Listing(newWrite, edges, seen, reports, damage)));
+                    Json.encode(new Listing(newWrite, edges, seen, reports, damage, answers)));
         }
 
         public static Listing in(GetResult.@Nullable Found found) {

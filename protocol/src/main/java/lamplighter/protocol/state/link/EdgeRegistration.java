@@ -144,6 +144,7 @@ public final class EdgeRegistration {
     }
 
     private byte[] encode(List<EdgeProfile> edges, Map<String, StoreTime> dates, Listing stored) {
-        return Json.encode(new Listing(context.uniqueId(), edges, dates, stored.reports(), stored.damage()));
+        return Json.encode(
+                new Listing(context.uniqueId(), edges, dates, stored.reports(), stored.damage(), stored.answers()));
     }
 }

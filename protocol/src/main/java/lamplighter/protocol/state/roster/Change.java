@@ -40,22 +40,26 @@ public record Change(
         int @Nullable [] standbys,
         @Nullable ColdStart start,
         @Nullable Long rideNotice,
-        @Nullable List<SlotClasses.Group> classes, @Nullable String proposedMove) {
+        @Nullable List<SlotClasses.Group> classes,
+        @Nullable String proposedMove) {
 
     public static final Change NONE =
             new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
 
     public static Change ofMembers(List<Departure> left, List<Member> joined, SortedMap<Integer, BoxState> states) {
-        return new Change(left, joined, states, null, null, null, null, null, null, null, null, null, null, null, null, null);
+        return new Change(
+                left, joined, states, null, null, null, null, null, null, null, null, null, null, null, null, null);
     }
 
     /** Slots 0 to {@code count - 1} are in use. Their objects must exist already. The count never falls. */
     public static Change opening(int count, @Nullable InitialBindings blanks) {
-        return new Change(null, null, null, null, count, null, null, null, null, null, blanks, null, null, null, null, null);
+        return new Change(
+                null, null, null, null, count, null, null, null, null, null, blanks, null, null, null, null, null);
     }
 
     public static Change touching(int... slots) {
-        return new Change(null, null, null, null, null, slots, null, null, null, null, null, null, null, null, null, null);
+        return new Change(
+                null, null, null, null, null, slots, null, null, null, null, null, null, null, null, null, null);
     }
 
     public static Change draining(Map<String, Boolean> drained) {
@@ -74,23 +78,27 @@ public record Change(
                 null,
                 null,
                 null,
-                null, null);
+                null,
+                null);
     }
 
     public static Change setting(Settings settings) {
-        return new Change(null, null, null, null, null, null, null, settings, null, null, null, null, null, null, null, null);
+        return new Change(
+                null, null, null, null, null, null, null, settings, null, null, null, null, null, null, null, null);
     }
 
     public static Change announcingRide(long millis) {
-        return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, millis, null, null);
+        return new Change(
+                null, null, null, null, null, null, null, null, null, null, null, null, null, millis, null, null);
     }
 
     public static Change proposingMove(String id) {
- return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, id);
-}
+        return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, id);
+    }
 
-public static Change halting(String reason) {
-        return new Change(null, null, null, null, null, null, null, null, reason, null, null, null, null, null, null, null);
+    public static Change halting(String reason) {
+        return new Change(
+                null, null, null, null, null, null, null, null, reason, null, null, null, null, null, null, null);
     }
 
     /** A roster with no members: the first, or the one after a recovery. See {@link RosterHead#fresh}. */
@@ -117,7 +125,8 @@ public static Change halting(String reason) {
                 standbys,
                 cold,
                 rideNotice,
-                classes, proposedMove);
+                classes,
+                proposedMove);
     }
 
     public Change withHeirs(int[] pairs) {
@@ -136,7 +145,8 @@ public static Change halting(String reason) {
                 standbys,
                 start,
                 rideNotice,
-                classes, proposedMove);
+                classes,
+                proposedMove);
     }
 
     public Change withStandbys(int[] pairs) {
@@ -156,7 +166,8 @@ public static Change halting(String reason) {
                 named,
                 start,
                 rideNotice,
-                classes, proposedMove);
+                classes,
+                proposedMove);
     }
 
     public Change classing(SlotClass given, int... ofSlots) {
@@ -180,7 +191,8 @@ public static Change halting(String reason) {
                 standbys,
                 start,
                 rideNotice,
-                groups.isEmpty() ? null : groups, proposedMove);
+                groups.isEmpty() ? null : groups,
+                proposedMove);
     }
 
     /** A warden's change in one line. */

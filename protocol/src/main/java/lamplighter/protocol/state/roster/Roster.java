@@ -59,7 +59,8 @@ public record Roster(
         @Nullable Riders riders,
         @Nullable HeirChanges heirChanges,
         @Nullable ColdStart start,
-        SlotClasses classes, @Nullable String proposedMove) {
+        SlotClasses classes,
+        @Nullable String proposedMove) {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
     public record Move(int slot, int from, int to) {}
@@ -84,7 +85,8 @@ public record Roster(
             null,
             null,
             null,
-            SlotClasses.NONE, null);
+            SlotClasses.NONE,
+            null);
 
     static final int DEPARTURES_KEPT = 256;
 

@@ -22,7 +22,7 @@ final class RosterEdit {
     private Roster.@Nullable Riders riders;
     private @Nullable HeirChanges heirChanges;
     private @Nullable ColdStart coldStart;
- private @Nullable String proposedMove;
+    private @Nullable String proposedMove;
     private @Nullable List<Member> members;
     private SlotTable.Edit heirs;
     private SlotTable.Edit touched;
@@ -41,7 +41,7 @@ final class RosterEdit {
         riders = start.riders();
         heirChanges = start.heirChanges();
         coldStart = start.start();
- proposedMove = start.proposedMove();
+        proposedMove = start.proposedMove();
         heirs = new SlotTable.Edit(start.heirs());
         touched = new SlotTable.Edit(start.touched());
         standbys = new SlotTable.Edit(Objects.requireNonNullElse(start.standbys(), SlotTable.EMPTY));
@@ -77,7 +77,8 @@ final class RosterEdit {
                     null,
                     null,
                     null,
-                    SlotClasses.NONE, null);
+                    SlotClasses.NONE,
+                    null);
             epoch = start.epoch();
             halt = null;
             admissions = 0;
@@ -90,7 +91,7 @@ final class RosterEdit {
         }
         epoch++;
         coldStart = change.start() == null ? coldStart : change.start();
- proposedMove = change.proposedMove() == null ? proposedMove : change.proposedMove();
+        proposedMove = change.proposedMove() == null ? proposedMove : change.proposedMove();
         applyToMembers(change);
         applyToSlots(change);
         if (change.drained() != null) {
@@ -150,7 +151,8 @@ final class RosterEdit {
                 riders,
                 heirChanges,
                 coldStart,
-                classed.isEmpty() ? start.classes() : start.classes().with(classed), proposedMove);
+                classed.isEmpty() ? start.classes() : start.classes().with(classed),
+                proposedMove);
     }
 
     private void applyToMembers(Change change) {

@@ -31,6 +31,7 @@ import lamplighter.simulator.fault.Fault;
 import lamplighter.simulator.fault.FaultSchedule;
 import lamplighter.simulator.fault.OperatorAct;
 import lamplighter.simulator.fault.Redefinition;
+import lamplighter.simulator.fault.Relocation;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxSize;
 import lamplighter.simulator.fleet.Command;
@@ -42,6 +43,7 @@ import lamplighter.simulator.kernel.Counters;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.StoreQuirk;
+import lamplighter.simulator.store.VirtualStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,9 @@ public final class Trial {
     private static final long BOX_MEBIBYTES = 1024;
     private static final int HOSTNAMES_ADDED_LATER = 10;
 
+    /** Of so many seeds, one moves the cluster to another bucket. */
+    private static final int MOVES_ONE_IN = Integer.getInteger("ONE_IN", 4);
+
     private final Size size;
     private final SeededRandom random;
     private final SimulatedFleet fleet;
@@ -93,14 +98,17 @@ public final class Trial {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            new Trial(world, size).run();
+            new Trial(world, size).run((seed + 2) % MOVES_ONE_IN == 0);
         } catch (RuntimeException | Violation | StackOverflowError e) {
             failure = e;
         }
         return new Verdict(seed, failure, world.counters(), world.fingerprint(), world.now());
     }
 
-    private void run() {
+    private void run(boolean moves) {
+        if (moves) {
+            fleet.allowMoves();
+        }
         fleet.world().trace("SEED", fleet.spec()::toString);
         var rest = new ComesToRest(fleet, history);
         rest.install();
@@ -121,8 +129,20 @@ public final class Trial {
         var traffic = size == Size.SMALL
                 ? new Traffic(fleet, hostnames, random.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _) -> {})
                 : new Traffic(fleet, hostnames, 200, 1.1, 0.05, (_, _) -> {});
+        List<Fault> kinds = someKindsOfFault();
+        // Damage strikes one bucket, so it comes after the move.
+        boolean damages = kinds.stream().anyMatch(Damage.class::isInstance);
+        if (moves && damages) {
+            fleet.runFor(random.seconds(0.1, 30));
+            Command mover =
+                    fleet.operator().moveCluster(VirtualStore.FIRST_BUCKET, Relocation.newBucket(fleet, random));
+            fleet.runUntil(mover::isOver, TO_REST);
+        }
         var schedule = new FaultSchedule(fleet, history, FAULTY_PERIOD);
-        schedule.plan(someKindsOfFault(), random.between(4, 24));
+        schedule.plan(kinds, random.between(4, 24));
+        if (moves && !damages) {
+            schedule.plan(List.of(Relocation.values()), random.between(1, 5));
+        }
         if (random.nextBoolean()) {
             schedule.plan(random.someOf(List.of(AppChange.values()), random.between(1, 6)), random.between(4, 16));
         }

@@ -13,7 +13,8 @@ public sealed interface Fault
                 AppChange,
                 Redefinition,
                 Damage,
-                CombinedFault {
+                CombinedFault,
+                Relocation {
     List<Fault> ALL = Stream.<Fault[]>of(
                     BoxFault.values(),
                     EdgeFault.values(),

@@ -9,6 +9,7 @@ import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.simulator.kernel.VirtualProcess;
 
 /** One run of the agent on a box: the shipped {@link Box} and life of apps, model processes, and a guard that seals with {@link OwnSeal}. */
@@ -40,6 +41,9 @@ public final class Agent {
             onlyTraffic = false;
         });
         process.execute(box::start);
+        if (machine.fleet.mayMove()) {
+            TargetCheck.startOnBox(context, machine.bucketsOf(process), profile.box(), box::roster);
+        }
     }
 
     public BoxMachine machine() {

@@ -56,7 +56,7 @@ public final class Command extends Machine {
         return exit.getNow(Exit.COMMAND_INTERRUPTED) == Exit.COMMAND_DONE;
     }
 
-    boolean wasRefusedWith(String words) {
+    public boolean wasRefusedWith(String words) {
         return refusal.contains(words);
     }
 

@@ -24,6 +24,7 @@ import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.protocol.state.link.ToBox;
+import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.simulator.kernel.VirtualProcess;
@@ -199,7 +200,13 @@ public final class EdgeMachine extends Machine {
                 new Upstreams(),
                 disk == null ? new EdgeDisk.None(context.uniqueId()) : disk.mount(context));
         process.execute(control::start);
+
         changes = new HostChanges(context, new Orders(context, control::tellOwner), control.catalog()::page);
+
+        if (fleet.mayMove()) {
+            TargetCheck.startOnEdge(context, bucketsOf(process), name(), control::roster);
+        }
+
         process.execute(new CatalogMaintenance(context, control.catalog(), changes)::start);
         process.execute(new SlotSplit(context, control.catalog(), changes)::start);
     }

@@ -9,6 +9,9 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.bucket.RequestPermits;
+import lamplighter.protocol.state.cluster.ClusterBucket;
+import lamplighter.protocol.state.move.Buckets;
+import lamplighter.protocol.state.move.MovingBucket;
 import lamplighter.simulator.kernel.MachineClock;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
@@ -26,6 +29,7 @@ public abstract class Machine {
     private final Map<Machine, Long> pathsCutUntil = new HashMap<>();
     private final Map<Machine, Long> refusingUntil = new HashMap<>();
     private final Map<Machine, Long> connectionsLostAt = new HashMap<>();
+    private String bucket;
     private boolean powered = true;
     private long pausedUntil;
     private long clockStoodUntil = -1;
@@ -38,6 +42,7 @@ public abstract class Machine {
         this.world = fleet.world();
         this.name = name;
         this.pool = pool;
+        this.bucket = fleet.store().whereabouts().address();
         this.clock = new MachineClock(world.timeline(), world.forkRandom());
         this.uplink = new Uplink(world, name, fleet.spec().roundTripToBucket(pool));
     }
@@ -176,10 +181,26 @@ public abstract class Machine {
         return process;
     }
 
+    /** The {@code --bucket} of the processes that start from now on. */
+    public void setBucket(String address) {
+        bucket = address;
+    }
+
     Context contextOf(VirtualProcess process) {
+        Context whole = wholeContextOf(process);
+        return fleet.mayMove()
+                ? whole.on(new MovingBucket(whole.on(new ClusterBucket(whole.bucket())), bucketsOf(process), _ -> {}))
+                : whole;
+    }
+
+    Buckets bucketsOf(VirtualProcess process) {
+        return address -> fleet.store().connect(process, uplink, address.bucket());
+    }
+
+    Context wholeContextOf(VirtualProcess process) {
         return new Context(
                 process,
-                fleet.store().connect(process, uplink),
+                fleet.store().connect(process, uplink, bucket),
                 world.forkRandom(),
                 (event, message) -> report(process, event, message),
                 new BucketHealth(),

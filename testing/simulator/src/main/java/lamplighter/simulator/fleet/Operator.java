@@ -26,12 +26,14 @@ import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.hosts.Permits;
+import lamplighter.protocol.operator.move.ClusterMove;
 import lamplighter.protocol.operator.recovery.LostApps;
 import lamplighter.protocol.operator.recovery.Recovery;
 import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +109,19 @@ public final class Operator {
 
     public Command set(String setting, UnaryOperator<Settings> change) {
         return run("cluster set " + setting, context -> ClusterSettings.set(context, change));
+    }
+
+    public Command moveCluster(String from, String to) {
+        var target = new BucketAddress(to, null);
+        return run("cluster move --bucket " + from + " --to " + to, (command, _) -> {
+            command.setBucket(from);
+            return new ClusterMove(
+                            command.wholeContextOf(command.process()),
+                            command.bucketsOf(command.process()),
+                            target,
+                            Progress.NONE)
+                    .run();
+        });
     }
 
     public Command drain(String box) {

@@ -34,6 +34,7 @@ public final class SimulatedFleet {
     private Workload workload = Workload.FREE;
     private boolean harmIsOver;
     private boolean edgesHaveDisks;
+    private boolean mayMove;
     private long count;
     private int largestState = AppState.LEAST_BYTES;
 
@@ -172,6 +173,15 @@ public final class SimulatedFleet {
     /** Before any box is added. */
     public void setWorkload(Workload chosen) {
         workload = chosen;
+    }
+
+    /** Before any machine is added. It puts what follows a move between each process and its bucket, as on a real node. */
+    public void allowMoves() {
+        mayMove = true;
+    }
+
+    boolean mayMove() {
+        return mayMove;
     }
 
     /** From now on, a harmful release is a good one. */

@@ -64,7 +64,10 @@ public final class ObjectTable {
     private final Map<String, Long> hiddenUntil = new HashMap<>();
     private final Map<String, StoredObject> denied = new HashMap<>();
     private final Map<String, Runnable> creates = new HashMap<>();
-    private final List<Watcher> watchers = new ArrayList<>();
+    private final Whereabouts cluster;
+    /** Where the cluster lies. Keys are relative to it, except in what a node asks. */
+    private String root = "";
+
     private Log log = (_, _, _, _, _) -> {};
     private long clockOffsetMillis;
     private long dateLeadMillis;
@@ -72,7 +75,8 @@ public final class ObjectTable {
     private long highestOffsetMillis;
     private long listsDeletedUntil;
 
-    ObjectTable(World world, Set<StoreQuirk> quirks) {
+    ObjectTable(World world, Set<StoreQuirk> quirks, Whereabouts cluster) {
+        this.cluster = cluster;
         this.world = world;
         this.random = world.forkRandom();
         this.quirks = quirks;
@@ -80,8 +84,9 @@ public final class ObjectTable {
         this.highestOffsetMillis = clockOffsetMillis;
     }
 
+    /** The watcher follows the cluster when it moves. */
     public void watch(Watcher watcher) {
-        watchers.add(watcher);
+        cluster.watch(watcher);
     }
 
     public void logTo(Log newLog) {
@@ -89,13 +94,37 @@ public final class ObjectTable {
     }
 
     public @Nullable StoredObject peek(String key) {
-        return objects.get(key);
+        StoredObject here = stored(key);
+        return here == null ? cluster.yetToReach(this, key) : here;
     }
 
     public List<String> keysUnder(String prefix) {
-        return keys.tailSet(prefix).stream()
-                .takeWhile(key -> key.startsWith(prefix))
+        String from = root + prefix;
+        return keys.tailSet(from).stream()
+                .takeWhile(key -> key.startsWith(from))
+                .map(key -> key.substring(root.length()))
                 .toList();
+    }
+
+    @Nullable
+    StoredObject stored(String key) {
+        return objects.get(root.concat(key));
+    }
+
+    String root() {
+        return root;
+    }
+
+    /** The cluster has begun to move here, and so its clock has stepped to this one. */
+    void receive(String newRoot, ObjectTable source) {
+        root = newRoot;
+        clockSteppedAt = world.now();
+        highestOffsetMillis = Math.max(highestOffsetMillis, source.highestOffsetMillis);
+    }
+
+    /** For a bucket that the cluster has left. */
+    public void empty() {
+        List.copyOf(keys).forEach(key -> set(key, null));
     }
 
     public void stepClock(Duration step) {
@@ -138,25 +167,25 @@ public final class ObjectTable {
 
     /** One object goes back to an earlier version. */
     public void putBack(String key, StoredObject earlier) {
-        damage(key, earlier);
+        damage(root + key, earlier);
     }
 
     /** The same by copying, which keeps the tag and gives a new stamp. */
     public void copyBack(String key, StoredObject earlier) {
-        damage(key, new StoredObject(earlier.body(), earlier.tag(), stamp()));
+        damage(root + key, new StoredObject(earlier.body(), earlier.tag(), stamp()));
     }
 
     public void lose(String key) {
-        damage(key, null);
+        damage(root + key, null);
     }
 
     /** A copy of the put that last created the key, which lands when it is run. */
     public Runnable copyOfCreate(String key) {
-        return creates.getOrDefault(key, () -> {});
+        return creates.getOrDefault(root + key, () -> {});
     }
 
     public void corrupt(String key, byte[] body) {
-        damage(key, StoredObject.of(body, stamp(), shows(StoreQuirk.OPAQUE_TAGS)));
+        damage(root + key, StoredObject.of(body, stamp(), shows(StoreQuirk.OPAQUE_TAGS)));
     }
 
     /** For a time, a key that a node deletes stays in listings until it is written again, as on SeaweedFS. */
@@ -165,17 +194,17 @@ public final class ObjectTable {
     }
 
     void hide(String key, Duration length) {
-        hiddenUntil.merge(key, world.now() + length.toNanos(), Math::max);
+        hiddenUntil.merge(root + key, world.now() + length.toNanos(), Math::max);
     }
 
     /** Until when reads of the key give, or gave, a false 404. */
     public long hiddenUntil(String key) {
-        return hiddenUntil.getOrDefault(key, Long.MIN_VALUE / 2);
+        return hiddenUntil.getOrDefault(root + key, Long.MIN_VALUE / 2);
     }
 
     GetResult get(String key, @Nullable ETag known) {
         StoredObject found = objects.get(key);
-        if (found == null || world.now() < hiddenUntil(key)) {
+        if (found == null || world.now() < hiddenUntil.getOrDefault(key, 0L)) {
             return deny(key);
         }
         return found.tag().equals(known)
@@ -194,9 +223,9 @@ public final class ObjectTable {
 
     /** Whether the store has given a 404 for the version that it holds, and that version's stamp is so old. */
     public boolean hasDenied(String key, Duration age) {
-        StoredObject found = objects.get(key);
+        StoredObject found = stored(key);
         return found != null
-                && found.equals(denied.get(key))
+                && found.equals(denied.get(root + key))
                 && date().since(found.modified()).plus(StoreTime.WOBBLE).compareTo(age) >= 0;
     }
 
@@ -217,7 +246,7 @@ public final class ObjectTable {
             creates.put(write.key(), () -> put(writer, write));
         }
         log.decided(writer, write.key(), write, before, after);
-        watchers.forEach(watcher -> watcher.written(writer, write.key(), before, after));
+        cluster.written(this, writer, write.key(), before, after);
         return new PutResult.Applied(after.tag(), date());
     }
 
@@ -232,7 +261,7 @@ public final class ObjectTable {
                 ghosts.put(key, new StoredObject(before.body(), before.tag(), longAgo));
             }
             log.decided(writer, key, null, before, null);
-            watchers.forEach(watcher -> watcher.written(writer, key, before, null));
+            cluster.written(this, writer, key, before, null);
         }
         return new DeleteResult.Deleted();
     }
@@ -273,7 +302,7 @@ public final class ObjectTable {
 
     private void damage(String key, @Nullable StoredObject after) {
         set(key, after);
-        watchers.forEach(watcher -> watcher.damaged(key, after));
+        cluster.damaged(this, key, after);
     }
 
     private void set(String key, @Nullable StoredObject object) {

@@ -2,8 +2,10 @@ package lamplighter.simulator.store;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public final class Uplink {
 
     private final List<Holdup> holdups = new ArrayList<>();
     private final Map<String, Long> throttledUntil = new TreeMap<>();
+    private final Set<String> lockedOutOf = new HashSet<>();
     private final World world;
     private final String name;
     private long roundTrip;
@@ -58,6 +61,15 @@ public final class Uplink {
     public void throttle(String point, Duration length) {
         throttledUntil.merge(point, world.now() + length.toNanos(), Math::max);
         uselessFor(length);
+    }
+
+    /** Whether the machine's credentials open that bucket. */
+    public void setAccess(String bucket, boolean opens) {
+        var _ = opens ? lockedOutOf.remove(bucket) : lockedOutOf.add(bucket);
+    }
+
+    boolean isLockedOutOf(String bucket) {
+        return lockedOutOf.contains(bucket);
     }
 
     public void slow(Duration extra, Duration length) {

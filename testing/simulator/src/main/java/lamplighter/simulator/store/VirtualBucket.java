@@ -4,6 +4,7 @@ import static lamplighter.simulator.kernel.Timeline.SECOND;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -12,6 +13,7 @@ import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
@@ -35,13 +37,20 @@ final class VirtualBucket implements Bucket {
     private static final Failure SLOW_DOWN = new Failure(Failure.Kind.THROTTLED, "503 SlowDown");
     private static final Failure FORBIDDEN = new Failure(Failure.Kind.REJECTED, "403 InvalidAccessKeyId");
 
+    /** Faults name a request by its key within the cluster. */
+    private static final Pattern ROOT = Pattern.compile(Cluster.CONVERTED + "[0-9a-f]{16}/");
+
     private final World world;
     private final VirtualStore store;
     private final VirtualProcess process;
     private final Uplink uplink;
+    private final String name;
+    private final ObjectTable table;
     private final SeededRandom random;
 
-    VirtualBucket(World world, VirtualStore store, VirtualProcess process, Uplink uplink) {
+    VirtualBucket(World world, VirtualStore store, VirtualProcess process, Uplink uplink, String name) {
+        this.name = name;
+        this.table = store.whereabouts().table(name);
         this.world = world;
         this.store = store;
         this.process = process;
@@ -51,33 +60,28 @@ final class VirtualBucket implements Bucket {
 
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        new Exchange<>(Call.GET, "get " + key, () -> store.table().get(key, known), reply, reply::accept)
-                .falselyAnswering(() -> store.table().deny(key))
+        new Exchange<>(Call.GET, "get " + key, () -> table.get(key, known), reply, reply::accept)
+                .falselyAnswering(() -> table.deny(key))
                 .send();
     }
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
         world.counters().add(Load.BYTES_WRITTEN, write.body().length);
-        new Exchange<>(Call.PUT, "put " + write.key(), () -> store.table().put(uplink, write), reply, reply::accept)
+        new Exchange<>(Call.PUT, "put " + write.key(), () -> table.put(uplink, write), reply, reply::accept)
                 .falselyAnswering(write.replaces() == null ? null : PutResult.Refused::new)
                 .send();
     }
 
     @Override
     public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
-        Supplier<ListResult> page = () -> store.table().list(prefix, continuation);
+        Supplier<ListResult> page = () -> table.list(prefix, continuation);
         new Exchange<>(Call.LIST, "list " + prefix, page, reply, reply::accept).send();
     }
 
     @Override
     public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
-        new Exchange<>(
-                        Call.DELETE,
-                        "delete " + key,
-                        () -> store.table().delete(uplink, key, version),
-                        reply,
-                        reply::accept)
+        new Exchange<>(Call.DELETE, "delete " + key, () -> table.delete(uplink, key, version), reply, reply::accept)
                 .send();
     }
 
@@ -94,7 +98,7 @@ final class VirtualBucket implements Bucket {
 
         Exchange(Call call, String point, Supplier<R> decision, Consumer<R> reply, Consumer<Failure> failure) {
             this.call = call;
-            this.point = point;
+            this.point = point.contains(Cluster.CONVERTED) ? ROOT.matcher(point).replaceFirst("") : point;
             this.decision = decision;
             this.reply = reply;
             this.failure = failure;
@@ -117,7 +121,7 @@ final class VirtualBucket implements Bucket {
                 travel += holdup.request().toNanos();
                 replyHeldFor = holdup.reply().toNanos();
             }
-            if (uplink.isCut()) {
+            if (uplink.isCut() || store.isShut(name)) {
                 timeOut();
             } else {
                 proceedAfter(travel, this::arrive);
@@ -139,7 +143,7 @@ final class VirtualBucket implements Bucket {
             }
             world.counters().add(Load.REQUESTS);
             world.counters().add(call);
-            if (uplink.rejects(point)) {
+            if (uplink.rejects(point) || uplink.isLockedOutOf(name)) {
                 fail(store.refusalLatency(), FORBIDDEN);
                 return;
             }

@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class VirtualStore {
     public static final int REFERENCE_RPS = 3000;
 
+    /** Others may be added, each with its own clock and quirks. One throttle covers them all. */
+    public static final String FIRST_BUCKET = "s3://first";
+
     // A bucket that is worse than any of these counts as away, and the deadlines wait for its return.
     static final Duration BEARABLE_DELAY = Duration.ofMillis(500);
     private static final double BEARABLE_FAULT_SHARE = 0.1;
@@ -34,7 +39,8 @@ public final class VirtualStore {
 
     private final World world;
     private final SeededRandom random;
-    private final ObjectTable table;
+    private final Whereabouts whereabouts;
+    private final Map<String, Long> shutUntil = new HashMap<>();
     private final double[] shares =
             FAULTS.stream().mapToDouble(RequestFault::referenceShare).toArray();
     private final List<Integer> throttles = new ArrayList<>();
@@ -53,19 +59,37 @@ public final class VirtualStore {
     public VirtualStore(World world, Set<StoreQuirk> quirks, int maxRps, double latencyScale) {
         this.world = world;
         this.random = world.forkRandom();
-        this.table = new ObjectTable(world, quirks);
+        this.whereabouts = new Whereabouts(world);
+        whereabouts.add(FIRST_BUCKET, quirks);
         this.latencyScale = latencyScale;
         this.maxRps = maxRps;
         this.tokens = burst();
         throttles.add(maxRps);
     }
 
+    /** That of the bucket which holds the cluster, or to which it is moving. */
     public ObjectTable table() {
-        return table;
+        return whereabouts.table(whereabouts.bucket());
     }
 
-    public Bucket connect(VirtualProcess process, Uplink uplink) {
-        return new VirtualBucket(world, this, process, uplink);
+    public Whereabouts whereabouts() {
+        return whereabouts;
+    }
+
+    public Bucket connect(VirtualProcess process, Uplink uplink, String bucket) {
+        return new VirtualBucket(world, this, process, uplink, bucket);
+    }
+
+    /** Requests to one bucket vanish. That is an outage unless the cluster has left it. */
+    public void shut(String bucket, Duration length) {
+        shutUntil.merge(bucket, world.now() + length.toNanos(), Math::max);
+        if (bucket.equals(whereabouts.bucket()) || bucket.equals(whereabouts.address())) {
+            uselessFor(length);
+        }
+    }
+
+    boolean isShut(String bucket) {
+        return world.now() < shutUntil.getOrDefault(bucket, 0L);
     }
 
     /** @param silently whether requests vanish, or have their connections refused */
@@ -140,7 +164,7 @@ public final class VirtualStore {
 
     /** For a time the key is listed and can be written, and every read of it gives 404. */
     public void hide(String key, Duration length) {
-        table.hide(key, length);
+        table().hide(key, length);
         if (key.startsWith(RosterHead.KEY) || key.equals(Cluster.KEY)) {
             uselessFor(length); // No node can follow the fleet without these.
         }

@@ -1,0 +1,221 @@
+package lamplighter.protocol.operator.move;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.calls.ConditionalWrite;
+import lamplighter.protocol.kernel.calls.Fanout;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.kernel.calls.RetriedReads;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.roster.Change;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a move that may still refuse it. The target must be empty, and no running node may object to it. Of rival movers, the last
+ * to propose wins, and one conditional write on the source decides that.
+ */
+final class Proposal {
+    /** What the checks of an earlier run may have left in a target. */
+    private static final Pattern LEFT_OVER =
+            Pattern.compile("doctor/[0-9a-f]{16}/.*|" + Cluster.CONVERTED + "[0-9a-f]{16}/" + BucketMove.MARKER_KEY);
+
+    private final Session fleet;
+    private final Context source;
+    private final Context target;
+    private final BucketMove proposed;
+    private final Answers answers;
+
+    Proposal(Session fleet, Context source, Context target, BucketAddress to, Progress progress) {
+        this.fleet = fleet;
+        this.source = source;
+        this.target = target;
+        proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, 0);
+        answers = new Answers(source, proposed.id(), progress);
+    }
+
+    /** Fails if a move to somewhere else has begun. */
+    static Optional<BucketMove> begunIn(GetResult stored, BucketAddress to) {
+        Optional<BucketMove> begun = BucketMove.in(stored).filter(BucketMove::hasBegun);
+        if (begun.isPresent() && !begun.get().to().equals(to)) {
+            throw conflict(
+                    "a move of this cluster to %s has begun. Unless it is over, repeat that one; then move on from there"
+                            .formatted(begun.get().to()));
+        }
+        return begun;
+    }
+
+    /** Completes with the move, once it has begun by this run's write or another's. */
+    CompletableFuture<BucketMove> begin() {
+        return Futures.get(source, BucketMove.KEY, null)
+                .thenCompose(stored -> begunIn(stored, proposed.to()).isPresent()
+                        ? Futures.done()
+                        : propose(stored instanceof GetResult.Found found ? found.tag() : null))
+                .handle((_, failure) -> Optional.ofNullable(failure))
+                .thenCompose(failure -> Futures.get(source, BucketMove.KEY, null)
+                        .thenCompose(stored -> begunIn(stored, proposed.to())
+                                .map(move -> tidy(move).thenApply(_ -> move))
+                                .orElseGet(() ->
+                                        CompletableFuture.failedFuture(failure.orElseGet(Proposal::superseded)))));
+    }
+
+    List<String> silent() {
+        return answers.silent();
+    }
+
+    private CompletableFuture<Void> propose(@Nullable ETag earlier) {
+        return fleet.roster()
+                .thenCompose(_ -> requireEmptyTarget())
+                .thenCompose(_ -> requireLoneSource())
+                .thenCompose(_ -> Futures.write(source, new Write(BucketMove.KEY, earlier, Json.encode(proposed))))
+                .thenCompose(outcome ->
+                        outcome instanceof ConditionalWrite.Landed landed ? ask(landed.tag()) : Futures.done());
+    }
+
+    private CompletableFuture<Void> ask(ETag proposal) {
+        return Futures.write(target, new Write(proposed.root() + BucketMove.MARKER_KEY, null, Json.encode(proposed)))
+                .thenCompose(_ -> fleet.amendRoster(roster -> Optional.of(Change.proposingMove(proposed.id()))
+                        .filter(_ -> !proposed.id().equals(roster.proposedMove()))))
+                .thenCompose(_ -> answers.objection(fleet.rosters().roster()))
+                .thenCompose(objection -> objection.isPresent()
+                        ? withdraw(proposal, objection.get())
+                        : reserve(proposal)
+                                .thenCompose(_ -> clockLead())
+                                .thenCompose(lead -> decide(proposal, BucketMove.Stage.BEGUN, lead)));
+    }
+
+    private CompletableFuture<Void> withdraw(ETag proposal, String objection) {
+        return decide(proposal, BucketMove.Stage.WITHDRAWN, Duration.ZERO)
+                .thenCompose(_ -> tidy(proposed))
+                .thenRun(() -> {
+                    throw conflict("nothing was moved, since not every node can use %s: %s"
+                            .formatted(proposed.to(), objection));
+                });
+    }
+
+    private CompletableFuture<Void> decide(ETag proposal, BucketMove.Stage stage, Duration clockLead) {
+        var decided = new BucketMove(proposed.id(), proposed.to(), stage, clockLead.toMillis());
+        return Futures.write(source, new Write(BucketMove.KEY, proposal, Json.encode(decided)))
+                .thenAccept(_ -> {});
+    }
+
+    private CompletableFuture<Void> requireEmptyTarget() {
+        return Futures.object(target, Cluster.KEY)
+                .thenAccept(found -> found.ifPresent(this::requireReservation))
+                .thenCompose(_ -> findKey(
+                        target,
+                        key -> !key.equals(Cluster.KEY)
+                                && !LEFT_OVER.matcher(key).matches()))
+                .thenAccept(found -> found.ifPresent(key -> {
+                    throw notEmpty(key);
+                }));
+    }
+
+    /** Another cluster's objects must not be taken for this one's, and frozen. */
+    private CompletableFuture<Void> requireLoneSource() {
+        return findKey(source, key -> Transfer.takes(key) && key.endsWith("/" + CatalogHead.KEY))
+                .thenAccept(found -> found.ifPresent(key -> {
+                    throw conflict(
+                            "another cluster lies among this one's objects, at %s; move that one first".formatted(key));
+                }));
+    }
+
+    private static CompletableFuture<Optional<String>> findKey(Context context, Predicate<String> wanted) {
+        var found = new CompletableFuture<Optional<String>>();
+        Scheduler.Timer listing = RetriedReads.list(context, "", page -> {
+            Optional<String> key = page.entries().stream()
+                    .map(ListResult.Entry::key)
+                    .filter(wanted)
+                    .findFirst();
+            if (key.isPresent() || page.continuation() == null) {
+                found.complete(key);
+            }
+        });
+        return found.whenComplete((_, _) -> listing.cancel());
+    }
+
+    /**
+     * Keeps {@code init} and other clusters out of the target. An earlier proposal's reservation is replaced only if ours still
+     * stands after it was read, which proves that the earlier one can never begin.
+     */
+    private CompletableFuture<Void> reserve(ETag proposal) {
+        var reservation = new Cluster(Cluster.FORMAT, cluster(), false, proposed.root(), true, null);
+        return Futures.object(target, Cluster.KEY)
+                .thenCompose(found -> Futures.get(source, BucketMove.KEY, proposal)
+                        .thenCompose(stored -> {
+                            if (!(stored instanceof GetResult.Unchanged)) {
+                                throw superseded();
+                            }
+                            found.ifPresent(this::requireReservation);
+                            return Futures.write(
+                                    target,
+                                    new Write(
+                                            Cluster.KEY,
+                                            found.map(GetResult.Found::tag).orElse(null),
+                                            Json.encode(reservation)));
+                        }))
+                .thenCompose(
+                        outcome -> outcome instanceof ConditionalWrite.Landed ? Futures.done() : reserve(proposal));
+    }
+
+    private void requireReservation(GetResult.Found found) {
+        if (Json.decode(found.body(), Cluster.class)
+                .filter(top -> top.arriving() && top.id().equals(cluster()))
+                .isEmpty()) {
+            throw notEmpty(Cluster.KEY);
+        }
+    }
+
+    private String cluster() {
+        return requireNonNull(fleet.rosters().head()).cluster();
+    }
+
+    /** The least of a few readings, none of which is too small. So no stamp of the source looks older in the target than it is. */
+    private CompletableFuture<Duration> clockLead() {
+        var readings = new TreeSet<Duration>();
+        return Fanout.each(
+                        List.of(1, 2, 3),
+                        1,
+                        _ -> Futures.list(source, Cluster.KEY)
+                                .thenCompose(first -> Futures.list(target, Cluster.KEY)
+                                        .thenAccept(second ->
+                                                readings.add(second.now().since(first.now())))))
+                .thenApply(_ -> readings.first().plus(StoreTime.GRAIN));
+    }
+
+    private CompletableFuture<Void> tidy(BucketMove move) {
+        return Futures.delete(target, move.root() + BucketMove.MARKER_KEY).thenCompose(_ -> answers.delete());
+    }
+
+    private OperatorException notEmpty(String key) {
+        return conflict("%s is not empty: it holds '%s'. Nothing was moved".formatted(proposed.to(), key));
+    }
+
+    private static OperatorException superseded() {
+        return conflict("another 'lamplighter cluster move' has taken over");
+    }
+
+    private static OperatorException conflict(String message) {
+        return new OperatorException(OperatorException.Kind.CONFLICT, message);
+    }
+}

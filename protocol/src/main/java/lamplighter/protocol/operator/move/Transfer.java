@@ -1,0 +1,146 @@
+package lamplighter.protocol.operator.move;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.bucket.PrefixedBucket;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.StatePage;
+import lamplighter.protocol.state.cluster.Deadlines;
+import lamplighter.protocol.state.link.EdgeDirectory;
+import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.move.Crossing;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.RosterHead;
+
+/**
+ * Carries every key that its writers have not carried themselves.
+ *
+ * <p>A node that has not heard of the move may create a page, and name it in a binding that is not frozen yet. So the source is listed
+ * again until a listing shows no such key.
+ */
+public final class Transfer {
+    private static final List<String> FOLDERS =
+            List.of(RosterHead.SNAPSHOTS, "catalog/", Binding.PREFIX, StatePage.PREFIX, Beat.PREFIX);
+    private static final int AT_ONCE = 64;
+    private static final int REQUESTS_PER_KEY = 5;
+
+    /** Of the spare rate, even if one throttle covers both buckets. */
+    private static final double SHARE = 0.5;
+
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    private final Context source;
+    private final Context target;
+    private final Crossing crossing;
+    private final Roster roster;
+    private final Progress progress;
+    private final Set<String> done = new HashSet<>();
+    private long carried;
+    private boolean foundUnfrozen;
+    private boolean over;
+
+    Transfer(Context source, Context wholeTarget, BucketMove move, Roster roster, Progress progress) {
+        this.source = source;
+        this.target = wholeTarget.on(new PrefixedBucket(wholeTarget.bucket(), move.root()));
+        this.roster = roster;
+        this.progress = progress;
+        crossing = new Crossing(source.scheduler(), move, source.bucket(), target.bucket(), wholeTarget.bucket());
+    }
+
+    /** Whether the key is one of the cluster's. The bucket may hold other things, which are left alone. */
+    public static boolean takes(String key) {
+        return key.equals(RosterHead.KEY)
+                || key.equals(EdgeDirectory.KEY)
+                || (FOLDERS.stream().anyMatch(key::startsWith) && !key.startsWith(BucketMove.KEY));
+    }
+
+    /** The roster goes first, since every node reads it. Completes with the number of keys carried. */
+    CompletableFuture<Long> run() {
+        return carry(RosterHead.KEY)
+                .thenCompose(_ -> pass(key -> !key.startsWith(Beat.PREFIX)))
+                .thenCompose(_ -> awaitMembers(source.now()))
+                .thenCompose(_ -> Futures.until(source, Duration.ZERO, () -> pass(_ -> true)))
+                .thenApply(_ -> carried);
+    }
+
+    /**
+     * A member's beat is left to its box, or to the warden that seals it. A copy would be a new version, whose lease would have to be
+     * waited out again. This also leaves no live box behind.
+     */
+    private CompletableFuture<Void> awaitMembers(LocalTick began) {
+        Set<String> beats =
+                roster.members().stream().map(member -> Beat.key(member.box())).collect(Collectors.toSet());
+        return Futures.until(
+                source,
+                POLL,
+                () -> remaining(Beat.PREFIX).thenApply(left -> {
+                    long awaited = left.entries().stream()
+                            .filter(beat ->
+                                    beats.contains(beat.key()) && !Beat.signalsSeal(Beat.signalOfSize(beat.size())))
+                            .filter(beat -> left.now().since(beat.modified()).compareTo(Deadlines.KNOWN) < 0)
+                            .count();
+                    progress.update("Waiting for the boxes", beats.size() - awaited, beats.size());
+                    return awaited == 0 || over || source.elapsed(began, Deadlines.KNOWN);
+                }));
+    }
+
+    /** Completes with whether all that it listed had been frozen before. */
+    private CompletableFuture<Boolean> pass(Predicate<String> wanted) {
+        foundUnfrozen = false;
+        Duration pace = Spans.ofSeconds(
+                AT_ONCE * REQUESTS_PER_KEY / (SHARE * roster.timings().spareRate()));
+        return remaining("")
+                .thenApply(left -> left.entries().stream()
+                        .map(ListResult.Entry::key)
+                        .filter(wanted)
+                        .toList())
+                .thenCompose(keys -> Session.each(
+                        keys,
+                        AT_ONCE,
+                        "Moving objects",
+                        progress,
+                        key -> over
+                                ? Futures.done()
+                                : CompletableFuture.allOf(carry(key), Futures.sleep(source, pace))))
+                .thenApply(_ -> over || !foundUnfrozen);
+    }
+
+    /** The target is listed first, so whatever it has was frozen before the listing of the source began. */
+    private CompletableFuture<ListResult.Page> remaining(String prefix) {
+        return Futures.list(target, prefix)
+                .thenAccept(there -> there.entries().forEach(entry -> done.add(entry.key())))
+                .thenCompose(_ -> Futures.list(source, prefix))
+                .thenApply(here -> new ListResult.Page(
+                        here.entries().stream()
+                                .filter(entry -> takes(entry.key()) && !done.contains(entry.key()))
+                                .toList(),
+                        null,
+                        here.now()));
+    }
+
+    private CompletableFuture<Void> carry(String key) {
+        return Futures.<Boolean>retried(
+                        source,
+                        (failed, written) -> crossing.carry(key, failed, written, () -> {
+                            over = true;
+                            written.accept(false);
+                        }))
+                .thenAccept(written -> {
+                    carried += written ? 1 : 0;
+                    foundUnfrozen |= written;
+                });
+    }
+}

@@ -1,0 +1,16 @@
+package lamplighter.protocol.state.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node says of the target of a proposed move.
+ *
+ * @param objection why it cannot use that bucket, or null if it can
+ */
+public record MoveAnswer(String move, @Nullable String objection) {
+    public MoveAnswer {
+        requireNonNull(move);
+    }
+}

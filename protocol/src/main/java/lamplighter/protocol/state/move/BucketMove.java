@@ -1,0 +1,54 @@
+package lamplighter.protocol.state.move;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.protocol.state.roster.RosterHead;
+
+/** The source's record of a move. Once it says {@link Stage#BEGUN} it never changes, and there is no way back. */
+public record BucketMove(String id, BucketAddress to, Stage stage, long clockLeadMillis) {
+    /** Keys that begin with this are about the move, and are not moved themselves. */
+    public static final String KEY = RosterHead.SNAPSHOTS + "move";
+
+    /** The mover leaves this in the target, so that a node can tell that the address leads it to the same bucket. */
+    public static final String MARKER_KEY = KEY + "-marker";
+
+    public enum Stage {
+        PROPOSED,
+        WITHDRAWN,
+        BEGUN
+    }
+
+    public BucketMove {
+        requireNonNull(id);
+        requireNonNull(to);
+        requireNonNull(stage);
+    }
+
+    public static Optional<BucketMove> in(GetResult result) {
+        return result instanceof GetResult.Found found ? Json.decode(found.body(), BucketMove.class) : Optional.empty();
+    }
+
+    public boolean hasBegun() {
+        return stage == Stage.BEGUN;
+    }
+
+    /** Where the cluster lies in the target. No two moves share a root, so no late write of one reaches another. */
+    public String root() {
+        return Cluster.CONVERTED + id + "/";
+    }
+
+    /** Whether that object at the top of the target says that this move is not over. */
+    public boolean isAwaitedBy(Cluster top) {
+        return top.arriving() && root().equals(top.root());
+    }
+
+    /** A stamp of the source, by the target's clock. */
+    StoreTime translate(StoreTime stamp) {
+        return new StoreTime(stamp.epochMillis() + clockLeadMillis);
+    }
+}

@@ -1,0 +1,308 @@
+package lamplighter.protocol.state.move;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.Bucket;
+import lamplighter.protocol.kernel.bucket.DeleteResult;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.bucket.PutResult;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.calls.CheckedGet;
+import lamplighter.protocol.kernel.calls.VerifiedRead;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.cluster.Cluster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source and the target of a move, as one bucket. A key lives in the target if the target has it, and otherwise in the source.
+ *
+ * <pre>
+ * in the source --{@link Frozen} by a conditional write--> frozen --created in the target--> in the target
+ * </pre>
+ *
+ * A writer takes its own key through both steps, so nobody ever waits for the mover. The target's clock is the one that counts.
+ *
+ * <p>What the source holds counts only if the target, asked afterwards, still awaits this move. Once it is over, a key that the
+ * target lacks has been deleted, and the source may hold anything.
+ */
+public final class Crossing implements Bucket {
+    private static final Failure RACED = new Failure(Failure.Kind.UNAVAILABLE, "the object changed as it was moved");
+
+    private final Scheduler scheduler;
+    private final BucketMove move;
+    private final Bucket source;
+    private final Bucket target;
+    private final Bucket wholeTarget;
+
+    /** @param target the part of {@code wholeTarget} under the move's root */
+    public Crossing(Scheduler scheduler, BucketMove move, Bucket source, Bucket target, Bucket wholeTarget) {
+        this.scheduler = scheduler;
+        this.move = move;
+        this.source = source;
+        this.target = target;
+        this.wholeTarget = wholeTarget;
+    }
+
+    @Override
+    public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        target.get(key, known, result -> {
+            if (result instanceof GetResult.Missing missing) {
+                source.get(key, null, old -> getFromSource(key, known, old, missing, reply));
+            } else {
+                reply.accept(result);
+            }
+        });
+    }
+
+    private void getFromSource(
+            String key, @Nullable ETag known, GetResult old, GetResult.Missing missing, Consumer<GetResult> reply) {
+        Runnable answer = () -> ifUnderWay(
+                reply::accept,
+                () -> reply.accept(
+                        old instanceof GetResult.Found found ? show(key, found, known, missing.now()) : missing),
+                () -> target.get(key, known, reply));
+        switch (old) {
+            case Failure failure -> reply.accept(failure);
+            // After a false 404 from the target, the frozen version would look like a rollback.
+            case GetResult.Found found
+            when Frozen.isOne(found.body()) ->
+                CheckedGet.send(target, key, known, again -> {
+                    if (again instanceof GetResult.Missing) {
+                        // Whoever froze it may have died, and until it is copied a listing shows a tag that no read
+                        // does.
+                        carry(key, _ -> {}, _ -> {}, () -> {});
+                        answer.run();
+                    } else {
+                        reply.accept(again);
+                    }
+                });
+            case GetResult.Found _, GetResult.Missing _, GetResult.Unchanged _ -> answer.run();
+        }
+    }
+
+    /** The cluster object keeps its stamp, by which a bucket is told from a copy. */
+    private GetResult show(String key, GetResult.Found found, @Nullable ETag known, StoreTime now) {
+        Frozen version = Frozen.versionIn(found);
+        StoreTime stamp = key.equals(Cluster.KEY) ? version.stamp() : move.translate(version.stamp());
+        return version.knownAs().equals(known)
+                ? new GetResult.Unchanged(now)
+                : new GetResult.Found(version.body(), version.knownAs(), stamp, now);
+    }
+
+    @Override
+    public void put(Write write, Consumer<PutResult> reply) {
+        Runnable cross = () -> readSource(
+                write.key(),
+                reply::accept,
+                found -> ifUnderWay(reply::accept, () -> putOver(found, write, reply), () -> target.put(write, reply)));
+        if (write.replaces() == null) {
+            cross.run();
+        } else {
+            target.put(write, unlessRefused(reply, cross));
+        }
+    }
+
+    private void putOver(GetResult.@Nullable Found found, Write write, Consumer<PutResult> reply) {
+        String key = write.key();
+        Runnable refuse = () -> reply.accept(new PutResult.Refused());
+        if (found == null && write.replaces() == null) {
+            // The source decides between this create and one by a node that has not heard of the move.
+            putInSource(
+                    Frozen.newborn(write.body()).inSource(key, null), reply::accept, () -> target.put(write, reply));
+        } else if (found == null) {
+            refuse.run();
+        } else if (write.replaces() == null) {
+            // It may be an earlier copy of this very write, which the caller will read back and count on.
+            freeze(key, found, reply::accept, () -> copy(key, found, reply::accept, refuse));
+        } else if (Frozen.versionIn(found).knownAs().equals(write.replaces())) {
+            var first = new Write(key, null, write.body(), write.generation());
+            freeze(
+                    key,
+                    found,
+                    reply::accept,
+                    () -> target.put(first, unlessRefused(reply, () -> target.put(write, reply))));
+        } else {
+            refuse.run();
+        }
+    }
+
+    private static Consumer<PutResult> unlessRefused(Consumer<PutResult> reply, Runnable refused) {
+        return result -> {
+            if (result instanceof PutResult.Refused) {
+                refused.run();
+            } else {
+                reply.accept(result);
+            }
+        };
+    }
+
+    /** All of both, as one page. The source goes first, so a key that moves meanwhile is seen in the target. */
+    @Override
+    public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+        var entries = new TreeMap<String, ListResult.Entry>();
+        listAll(source, prefix, null, entries, reply::accept, _ -> {
+            entries.replaceAll(
+                    (key, old) -> new ListResult.Entry(key, old.tag(), move.translate(old.modified()), old.size()));
+            listAll(
+                    target,
+                    prefix,
+                    null,
+                    entries,
+                    reply::accept,
+                    now -> reply.accept(new ListResult.Page(List.copyOf(entries.values()), null, now)));
+        });
+    }
+
+    private static void listAll(
+            Bucket bucket,
+            String prefix,
+            @Nullable String from,
+            Map<String, ListResult.Entry> entries,
+            Consumer<Failure> failed,
+            Consumer<StoreTime> done) {
+        bucket.list(prefix, from, result -> {
+            switch (result) {
+                case Failure failure -> failed.accept(failure);
+                case ListResult.Page page -> {
+                    page.entries().forEach(entry -> entries.put(entry.key(), entry));
+                    if (page.continuation() == null) {
+                        done.accept(page.now());
+                    } else {
+                        listAll(bucket, prefix, page.continuation(), entries, failed, done);
+                    }
+                }
+            }
+        });
+    }
+
+    /** Deletes nothing, since the frozen version would show through. Only garbage is ever deleted, and a later sweep finds it again. */
+    @Override
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        scheduler.execute(() -> reply.accept(new DeleteResult.Deleted()));
+    }
+
+    /**
+     * One attempt to take the key into the target.
+     *
+     * @param carried learns whether the source has ever taken an ordinary write of it, which may name other keys there
+     * @param over runs instead if the move is over
+     */
+    public void carry(String key, Consumer<Failure> failed, Consumer<Boolean> carried, Runnable over) {
+        readSource(
+                key,
+                failed,
+                found -> ifUnderWay(
+                        failed,
+                        () -> {
+                            if (found == null) {
+                                confirmMissing(key, failed, () -> carried.accept(false));
+                            } else {
+                                boolean written = Frozen.versionIn(found).tag() != null;
+                                freeze(
+                                        key,
+                                        found,
+                                        failed,
+                                        () -> copy(key, found, failed, () -> carried.accept(written)));
+                            }
+                        },
+                        over));
+    }
+
+    /** As {@link #carry}, for a key that this node created in the source, perhaps after the mover's last listing. */
+    void carryOwn(String key, Consumer<Failure> failed, Runnable done) {
+        carry(
+                key,
+                failed,
+                _ -> done.run(),
+                () -> readSource(key, failed, found -> {
+                    if (found == null) {
+                        confirmMissing(key, failed, done);
+                    } else {
+                        copy(key, found, failed, done);
+                    }
+                }));
+    }
+
+    void ifUnderWay(Consumer<Failure> failed, Runnable yes, Runnable no) {
+        CheckedGet.send(wholeTarget, Cluster.KEY, null, result -> {
+            switch (result) {
+                case Failure failure -> failed.accept(failure);
+                case GetResult.Found found ->
+                    Json.decode(found.body(), Cluster.class)
+                            .ifPresentOrElse(
+                                    top -> (move.isAwaitedBy(top) ? yes : no).run(),
+                                    () -> failed.accept(new Failure(
+                                            Failure.Kind.UNAVAILABLE,
+                                            "the object 'cluster' in " + move.to() + " is corrupt")));
+                case GetResult.Missing _, GetResult.Unchanged _ -> no.run();
+            }
+        });
+    }
+
+    /** What is read takes the place of the original, so it must not have been garbled on its way. */
+    private void readSource(String key, Consumer<Failure> failed, Consumer<GetResult.@Nullable Found> read) {
+        source.get(key, null, result -> {
+            switch (result) {
+                case Failure failure -> failed.accept(failure);
+                case GetResult.Missing _, GetResult.Unchanged _ -> read.accept(null);
+                case GetResult.Found found when VerifiedRead.isAsStored(found) -> read.accept(found);
+                case GetResult.Found found ->
+                    source.get(key, null, again -> {
+                        if (again instanceof GetResult.Found same && Arrays.equals(same.body(), found.body())) {
+                            read.accept(same);
+                        } else {
+                            failed.accept(again instanceof Failure failure ? failure : RACED);
+                        }
+                    });
+            }
+        });
+    }
+
+    /** A key that is listed and gives 404 may be there, or long deleted. Only a create can tell. */
+    private void confirmMissing(String key, Consumer<Failure> failed, Runnable done) {
+        CheckedGet.send(source, key, null, result -> {
+            if (result instanceof GetResult.Missing) {
+                done.run();
+            } else {
+                Write probe = Frozen.newborn(new byte[0]).inSource(key, null);
+                putInSource(probe, failed, () -> source.delete(key, _ -> done.run()));
+            }
+        });
+    }
+
+    private void freeze(String key, GetResult.Found found, Consumer<Failure> failed, Runnable done) {
+        if (Frozen.isOne(found.body())) {
+            done.run();
+        } else {
+            putInSource(Frozen.versionIn(found).inSource(key, found.tag()), failed, done);
+        }
+    }
+
+    private void putInSource(Write write, Consumer<Failure> failed, Runnable done) {
+        source.put(write, result -> {
+            switch (result) {
+                case PutResult.Applied _ -> done.run();
+                case PutResult.Refused _ -> failed.accept(RACED);
+                case Failure failure -> failed.accept(failure);
+            }
+        });
+    }
+
+    private void copy(String key, GetResult.Found found, Consumer<Failure> failed, Runnable done) {
+        target.put(Frozen.versionIn(found).inTarget(key), result -> {
+            if (result instanceof Failure failure) {
+                failed.accept(failure);
+            } else {
+                done.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,100 @@
+package lamplighter.protocol.state.move;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.binding.Binding;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last version that a key had in the source. It is written over that version, so no writer has its tag, and the key never
+ * changes there again. It keeps the body, so whoever finds it can finish the copy.
+ *
+ * @param tag null for a key that was created during the move, and so is frozen from birth
+ */
+public record Frozen(@Nullable ETag tag, StoreTime stamp, byte[] body) {
+    private static final byte[] BEGINNING = "{\"frozenStamp\":".getBytes(US_ASCII);
+
+    /** The first line of the stored object. The body follows it. */
+    private record Header(StoreTime frozenStamp, @Nullable String tag) {
+        Header {
+            requireNonNull(frozenStamp);
+        }
+    }
+
+    /** It has no stamp until it is stored. */
+    static Frozen newborn(byte[] body) {
+        return new Frozen(null, new StoreTime(0), body);
+    }
+
+    public static boolean isOne(byte[] stored) {
+        return stored.length > BEGINNING.length
+                && Arrays.equals(stored, 0, BEGINNING.length, BEGINNING, 0, BEGINNING.length);
+    }
+
+    public static Optional<Frozen> decode(byte[] stored) {
+        if (!isOne(stored)) {
+            return Optional.empty();
+        }
+        int bodyStart = 1
+                + IntStream.range(0, stored.length)
+                        .filter(i -> stored[i] == '\n')
+                        .findFirst()
+                        .orElse(0);
+        return Json.decode(Arrays.copyOf(stored, bodyStart), Header.class)
+                .map(header -> new Frozen(
+                        header.tag() == null ? null : new ETag(header.tag()),
+                        header.frozenStamp(),
+                        Arrays.copyOfRange(stored, bodyStart, stored.length)));
+    }
+
+    /** The version that the source holds, whether or not it is frozen yet. */
+    static Frozen versionIn(GetResult.Found found) {
+        return decode(found.body())
+                .map(frozen -> frozen.tag == null ? new Frozen(null, found.modified(), frozen.body) : frozen)
+                .orElseGet(() -> new Frozen(found.tag(), found.modified(), found.body()));
+    }
+
+    /** The tag by which readers and writers know this version. */
+    ETag knownAs() {
+        return tag == null ? ETag.usualFor(body) : tag;
+    }
+
+    Write inSource(String key, @Nullable ETag replaces) {
+        var line = new StringBuilder(
+                new String(Json.encode(new Header(stamp, tag == null ? null : tag.value())), US_ASCII));
+        // A listing must go on showing what a beat's size says.
+        while (Beat.signalOfSize(line.length() + 1L) != 0 || Beat.newsOfSize(line.length() + 1L) != 0) {
+            line.append(' ');
+        }
+        byte[] header = line.append('\n').toString().getBytes(US_ASCII);
+        byte[] stored = ByteBuffer.allocate(header.length + body.length)
+                .put(header)
+                .put(body)
+                .array();
+        return new Write(key, replaces, stored, generation(key));
+    }
+
+    Write inTarget(String key) {
+        return new Write(key, null, body, generation(key));
+    }
+
+    private OptionalLong generation(String key) {
+        return key.startsWith(Binding.PREFIX)
+                ? Json.decode(body, Binding.class).stream()
+                        .mapToLong(Binding::generation)
+                        .findAny()
+                : OptionalLong.empty();
+    }
+}

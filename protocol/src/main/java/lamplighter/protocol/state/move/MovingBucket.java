@@ -1,0 +1,259 @@
+package lamplighter.protocol.state.move;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.kernel.bucket.Bucket;
+import lamplighter.protocol.kernel.bucket.DeleteResult;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.bucket.PutResult;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.calls.Fanout;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.cluster.ClusterBucket;
+import lamplighter.protocol.state.roster.RosterHead;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's bucket, wherever it has moved to. A node needs no notice of a move: a {@link Frozen} object refuses its write, and tells
+ * it when it reads. So one that was paused or cut off throughout is as safe as the rest.
+ *
+ * <pre>
+ * the source --finds a frozen object--> both, through a {@link Crossing} --the target awaits no more--> the target
+ * </pre>
+ *
+ * <p>Nothing can refuse the create of a new key. So a node remembers those that the mover may miss, and takes them to the target
+ * before it does anything else there, such as write a binding that names them.
+ */
+public final class MovingBucket implements Bucket {
+    /** How often a node asks whether the move is over. */
+    public static final Duration LOOK = Duration.ofSeconds(4);
+
+    private static final int CARRIED_AT_ONCE = 64;
+    private static final Failure CARRYING =
+            new Failure(Failure.Kind.UNAVAILABLE, "the cluster is moving to another bucket");
+
+    private record Route(BucketMove move, Crossing crossing, ClusterBucket place, MovingBucket target) {}
+
+    private final Context context;
+    private final Bucket source;
+    private final Buckets buckets;
+    private final Consumer<BucketMove> moved;
+
+    /** The keys that this node has created in the source and the mover may miss, each with its number among the {@link #creates}. */
+    private final Map<String, Long> unlisted = new LinkedHashMap<>();
+
+    private long creates;
+    private boolean mayArriveLate = true;
+    private @Nullable Route route;
+    private boolean over;
+
+    /**
+     * @param context on the cluster's part of the bucket that the node was started with
+     * @param moved hears of each move that the node has followed to its end
+     */
+    public MovingBucket(Context context, Buckets buckets, Consumer<BucketMove> moved) {
+        this.context = context;
+        this.source = context.bucket();
+        this.buckets = buckets;
+        this.moved = moved;
+    }
+
+    /** For a command, which follows only a move that it has seen happen. A restore to the old address must not hit the fleet. */
+    public void refuseOldAddress() {
+        mayArriveLate = false;
+    }
+
+    @Override
+    public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        if (route != null) {
+            onward(route, reply::accept, bucket -> bucket.get(key, known, reply));
+            return;
+        }
+        long earlier = creates;
+        source.get(key, known, result -> {
+            Runnable again = () -> get(key, known, reply);
+            if (route != null) {
+                again.run();
+            } else if (result instanceof GetResult.Found found && Frozen.isOne(found.body())) {
+                var lost = new Failure(
+                        Failure.Kind.UNAVAILABLE,
+                        "the cluster has moved to another bucket, and " + BucketMove.KEY + " no longer says which");
+                lookForMove(reply::accept, again, () -> reply.accept(lost));
+            } else if (result instanceof GetResult.Missing && !key.equals(BucketMove.KEY)) {
+                lookForMove(reply::accept, again, () -> reply.accept(result)); // It may have been created after a move.
+            } else {
+                if (key.equals(RosterHead.KEY) && !(result instanceof Failure)) {
+                    mayArriveLate = true;
+                    willBeListed(earlier);
+                }
+                reply.accept(result);
+            }
+        });
+    }
+
+    @Override
+    public void put(Write write, Consumer<PutResult> reply) {
+        if (route != null) {
+            onward(route, reply::accept, bucket -> bucket.put(write, reply));
+            return;
+        }
+        String key = write.key();
+        long earlier = creates;
+        source.put(write, result -> {
+            // A create that is refused may have met an earlier copy of itself.
+            if (write.replaces() == null && !(result instanceof Failure)) {
+                if (unlisted.put(key, ++creates) == null && route != null) {
+                    carry(route, List.of(key));
+                }
+            } else if (result instanceof PutResult.Applied
+                    && namesOthers(key)
+                    && !unlisted.containsKey(key)
+                    && route == null) {
+                willBeListed(earlier);
+            }
+            reply.accept(result);
+        });
+    }
+
+    private static boolean namesOthers(String key) {
+        return key.startsWith(Binding.PREFIX) || key.equals(CatalogHead.KEY);
+    }
+
+    /** A key that the mover must freeze was not frozen after these creates, and it lists the source again after that. */
+    private void willBeListed(long upTo) {
+        unlisted.values().removeIf(number -> number <= upTo);
+    }
+
+    /** One store's continuation means nothing to another, so a listing that a move overtakes begins again. */
+    @Override
+    public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+        if (route == null) {
+            source.list(prefix, continuation, result -> {
+                if (route == null) {
+                    reply.accept(result);
+                } else {
+                    list(prefix, null, reply);
+                }
+            });
+            return;
+        }
+        String mark = route.move().id();
+        String from =
+                continuation != null && continuation.startsWith(mark) ? continuation.substring(mark.length()) : null;
+        onward(
+                route,
+                reply::accept,
+                bucket -> bucket.list(
+                        prefix,
+                        from,
+                        result -> reply.accept(
+                                result instanceof ListResult.Page page && page.continuation() != null
+                                        ? new ListResult.Page(page.entries(), mark + page.continuation(), page.now())
+                                        : result)));
+    }
+
+    @Override
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        if (route == null) {
+            source.delete(key, version, reply);
+        } else {
+            onward(route, reply::accept, bucket -> bucket.delete(key, version, reply));
+        }
+    }
+
+    private void onward(Route known, Consumer<Failure> failed, Consumer<Bucket> call) {
+        if (unlisted.isEmpty()) {
+            call.accept(over ? known.target() : known.crossing());
+        } else {
+            context.scheduler().execute(() -> failed.accept(CARRYING));
+        }
+    }
+
+    private void lookForMove(Consumer<Failure> failed, Runnable found, Runnable none) {
+        source.get(BucketMove.KEY, null, result -> {
+            BucketMove move = BucketMove.in(result).filter(BucketMove::hasBegun).orElse(null);
+            if (result instanceof Failure failure) {
+                failed.accept(failure);
+            } else if (move == null) {
+                none.run();
+            } else if (mayArriveLate) {
+                follow(move);
+                found.run();
+            } else {
+                var gone = new Failure(
+                        Failure.Kind.REJECTED,
+                        "the cluster has moved; use " + move.to().flags());
+                routeOf(move)
+                        .crossing()
+                        .ifUnderWay(
+                                failed,
+                                () -> {
+                                    follow(move);
+                                    found.run();
+                                },
+                                () -> failed.accept(gone));
+            }
+        });
+    }
+
+    /** Also for a part of a node that seldom calls the bucket, and might not do so before the source is gone. */
+    public void follow(BucketMove move) {
+        if (route == null) {
+            Route taken = routeOf(move);
+            route = taken;
+            context.report(Event.BUCKET_MOVING, "following the cluster to " + move.to());
+            carry(taken, List.copyOf(unlisted.keySet()));
+            awaitEnd(taken);
+        } else if (!route.move().id().equals(move.id())) {
+            route.target().follow(move);
+        }
+    }
+
+    private Route routeOf(BucketMove move) {
+        Bucket whole = buckets.open(move.to());
+        var place = new ClusterBucket(whole, move.root());
+        var target = new MovingBucket(context.on(place), buckets, moved);
+        return new Route(move, new Crossing(context.scheduler(), move, source, target, whole), place, target);
+    }
+
+    private void carry(Route known, List<String> keys) {
+        var _ = Fanout.each(
+                keys,
+                CARRIED_AT_ONCE,
+                key -> Futures.<String>retried(
+                                context,
+                                (failed, done) -> known.crossing().carryOwn(key, failed, () -> done.accept(key)))
+                        .thenAccept(unlisted::remove));
+    }
+
+    private void awaitEnd(Route known) {
+        if (!over) {
+            context.after(context.jitter(LOOK), () -> awaitEnd(known));
+            known.crossing().ifUnderWay(_ -> {}, () -> {}, () -> end(known));
+        }
+    }
+
+    private void end(Route known) {
+        if (!over) {
+            over = true;
+            known.place().findAgain();
+            if (!known.target().over) {
+                context.report(
+                        Event.BUCKET_MOVED,
+                        "the cluster has moved; from now on use "
+                                + known.move().to().flags());
+                moved.accept(known.move());
+            }
+        }
+    }
+}

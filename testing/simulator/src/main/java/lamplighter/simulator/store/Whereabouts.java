@@ -1,0 +1,190 @@
+package lamplighter.simulator.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.operator.move.Transfer;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.move.Frozen;
+import lamplighter.protocol.state.roster.RosterHead;
+import lamplighter.simulator.kernel.World;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which bucket holds the cluster. It shows watchers one history across a move, in which freezing and copying an object change nothing.
+ * So every checker judges a moving fleet as it does any other. It fails a move that breaks that history.
+ */
+public final class Whereabouts {
+    /** Counted, so that a test can tell that it has reached these. */
+    public enum Seen {
+        MOVE_BEGUN,
+        MOVE_OVER,
+        CREATED_IN_A_BUCKET_THAT_WAS_LEFT
+    }
+
+    private final World world;
+    private final List<ObjectTable.Watcher> watchers = new ArrayList<>();
+    private final Map<String, ObjectTable> tables = new HashMap<>();
+
+    /** From the first move on, each key's latest version, wherever it lies. */
+    private final Map<String, StoredObject> latest = new TreeMap<>();
+
+    /** During a move, when each key last took an ordinary write in the source. */
+    private final Map<String, Long> writtenInSource = new HashMap<>();
+
+    private String bucket = VirtualStore.FIRST_BUCKET;
+    private String settledBucket = bucket;
+    private boolean hasMoved;
+
+    Whereabouts(World world) {
+        this.world = world;
+    }
+
+    /** The one that commands are given: the source, until a move is over. */
+    public String address() {
+        return settledBucket;
+    }
+
+    /** The target, once a move has begun. */
+    public String bucket() {
+        return bucket;
+    }
+
+    public boolean isMoving() {
+        return !bucket.equals(settledBucket);
+    }
+
+    public ObjectTable table(String name) {
+        return requireNonNull(tables.get(name), name);
+    }
+
+    public ObjectTable add(String name, Set<StoreQuirk> quirks) {
+        return tables.computeIfAbsent(name, _ -> new ObjectTable(world, quirks, this));
+    }
+
+    void watch(ObjectTable.Watcher watcher) {
+        watchers.add(watcher);
+    }
+
+    @Nullable
+    StoredObject yetToReach(ObjectTable table, String key) {
+        return isMoving() && table.equals(table(bucket))
+                ? thawed(table(settledBucket).stored(key))
+                : null;
+    }
+
+    void damaged(ObjectTable table, String path, @Nullable StoredObject after) {
+        if (table.equals(table(bucket)) && path.startsWith(table.root())) {
+            String key = path.substring(table.root().length());
+            latest.compute(key, (_, _) -> hasMoved ? after : null);
+            watchers.forEach(watcher -> watcher.damaged(key, after));
+        }
+    }
+
+    void written(
+            ObjectTable table,
+            Uplink writer,
+            String path,
+            @Nullable StoredObject before,
+            @Nullable StoredObject after) {
+        if (path.equals(Cluster.KEY) && after != null && isMoving() && table.equals(table(bucket))) {
+            Json.decode(after.body(), Cluster.class).filter(Cluster::isReady).ifPresent(_ -> end());
+        } else if (path.equals(table.root() + BucketMove.KEY) && after != null && table.equals(table(bucket))) {
+            Json.decode(after.body(), BucketMove.class)
+                    .filter(BucketMove::hasBegun)
+                    .ifPresent(this::begin);
+        } else if (!hasMoved && table.equals(table(bucket))) {
+            watchers.forEach(watcher -> watcher.written(writer, path, before, after));
+        } else if (hasMoved && path.startsWith(table.root())) {
+            writtenAfterAMove(table, writer, path.substring(table.root().length()), before, after);
+        }
+    }
+
+    private void writtenAfterAMove(
+            ObjectTable table, Uplink writer, String key, @Nullable StoredObject before, @Nullable StoredObject after) {
+        StoredObject known = latest.get(key);
+        StoredObject next = thawed(after);
+        if (!table.equals(table(bucket))) {
+            if (before != null && after != null && Frozen.isOne(before.body())) {
+                throw new IllegalStateException("%s wrote over the frozen %s".formatted(writer, key));
+            }
+            boolean isProbe = next != null && next.body().length == 0;
+            if (isProbe
+                    || !Transfer.takes(key)
+                    || table(bucket).stored(key) != null
+                    || !isSame(known, thawed(before))) {
+                return;
+            } else if (after != null && !Frozen.isOne(after.body())) {
+                writtenInSource.put(key, world.now());
+                world.counters().add(Seen.CREATED_IN_A_BUCKET_THAT_WAS_LEFT, isMoving() ? 0 : 1);
+            }
+        }
+        latest.compute(key, (_, _) -> next);
+        if (!isSame(known, next)) {
+            watchers.forEach(watcher -> watcher.written(writer, key, known, next));
+        }
+    }
+
+    private void begin(BucketMove move) {
+        ObjectTable source = table(bucket);
+        source.keysUnder("").forEach(key -> latest.put(key, requireNonNull(source.stored(key))));
+        writtenInSource.clear();
+        hasMoved = true;
+        bucket = move.to().bucket();
+        table(bucket).receive(move.root(), source);
+        world.counters().add(Seen.MOVE_BEGUN);
+    }
+
+    /** A key may stay behind only if it is so new that nothing in the target can name it. Its creator then answers for it. */
+    private void end() {
+        ObjectTable source = table(settledBucket);
+        ObjectTable target = table(bucket);
+        long lastNaming = writtenInSource.entrySet().stream()
+                .filter(write -> target.stored(write.getKey()) != null && mayNameOthers(write.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
+        for (String key : source.keysUnder("")) {
+            Optional<Frozen> frozen =
+                    Frozen.decode(requireNonNull(source.stored(key)).body());
+            if (key.equals(Cluster.KEY)
+                    || key.startsWith(BucketMove.KEY)
+                    || (frozen.isPresent() && target.stored(key) != null)) {
+                continue;
+            }
+            if (frozen.filter(version -> version.tag() == null).isEmpty()
+                    && writtenInSource.getOrDefault(key, 0L) <= lastNaming) {
+                throw new IllegalStateException("the move is over, and has not frozen and copied " + key);
+            }
+        }
+        settledBucket = bucket;
+        world.counters().add(Seen.MOVE_OVER);
+    }
+
+    private static boolean mayNameOthers(String key) {
+        return key.startsWith(Binding.PREFIX) || key.equals(CatalogHead.KEY) || key.equals(RosterHead.KEY);
+    }
+
+    private static boolean isSame(@Nullable StoredObject one, @Nullable StoredObject other) {
+        return Arrays.equals(one == null ? null : one.body(), other == null ? null : other.body());
+    }
+
+    private static @Nullable StoredObject thawed(@Nullable StoredObject object) {
+        return object == null
+                ? null
+                : Frozen.decode(object.body())
+                        .map(frozen -> new StoredObject(frozen.body(), object.tag(), object.modified()))
+                        .orElse(object);
+    }
+}
