@@ -45,14 +45,14 @@ def wait_until(what: str, condition: Callable[[], bool], seconds: float = 120) -
 class Fleet:
     """Starts and stops the processes of either release."""
 
-    def __init__(self, out: Path, boxes: int) -> None:
-        """Plans a store, two edges and that many boxes."""
+    def __init__(self, out: Path, boxes: int, edges: int = 2, app: str = "--demo-app", cache: str = "off") -> None:
+        """Plans a store, and that many boxes and edges."""
         self.out = out
-        variables = {"LAMPLIGHTER_AOT": "off"}
+        variables = {"LAMPLIGHTER_AOT": cache}
         self.processes = fleet = client.Fleet(out, "upgrade-secret", environment=os.environ | variables)
         self.store = Node(fleet, "store", "store", ["--profile=reference"])
-        self.boxes = [Node(fleet, "box", f"box-{n}", ["--demo-app"], pool=f"pool-{n % 2}") for n in range(boxes)]
-        self.edges = [Node(fleet, "edge", f"edge-{n}", pool=f"pool-{n}") for n in range(2)]
+        self.boxes = [Node(fleet, "box", f"box-{n}", [app], pool=f"pool-{n % 2}") for n in range(boxes)]
+        self.edges = [Node(fleet, "edge", f"edge-{n}", pool=f"pool-{n}") for n in range(edges)]
         self.env = fleet.environment()
 
     def run(self, release: Path, *arguments: str) -> subprocess.CompletedProcess[str]:

@@ -27,7 +27,7 @@ void main(String[] args) throws Exception {
     var thread = new ProtocolThread("agent");
     var settings = new RunnerSettings(
             "bench", new Command(dir + "/spin", null), null, OwnCgroup.prepare(false), 0, Map.of(), 30_000, 3000);
-    var guard = new GuardLink(List.of(args).subList(2, args.length), settings, thread);
+    var guard = new GuardLink(List.of(args).subList(2, args.length), settings, thread).startGuard();
     guard.ready().get(1, TimeUnit.MINUTES);
     Supplier<LocalTick> renew = () -> {
         LocalTick until = thread.now().plus(Duration.ofSeconds(3));

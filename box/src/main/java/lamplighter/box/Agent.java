@@ -50,13 +50,27 @@ public final class Agent implements AutoCloseable {
     /** The least that a box waits for edges to close their connections when told to. */
     private static final Duration FAREWELL = Duration.ofMillis(500);
 
+    /** A retired agent's admin connections get this long for one more answer, which would soon be out of date. */
+    private static final Duration LAST_ANSWERS = Duration.ofSeconds(2);
+
+    final Node node;
+    final Identity identity;
+    final HostedApps apps;
+    final Box box;
+
+    /** Completes when it may act for the box, which after an upgrade is once the last agent has retired. */
+    final CompletableFuture<Void> acting = new CompletableFuture<>();
+
+    final CompletableFuture<Void> retired = new CompletableFuture<>();
+
     private final AgentSettings settings;
-    private final Node node;
+
     private final Context side;
-    private final HostedApps apps;
+
     private final Relay relay;
-    private final Box box;
+
     private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private @Nullable AdminServer admin;
     private volatile boolean leaving;
     private volatile @Nullable String illness;
 
@@ -67,11 +81,18 @@ public final class Agent implements AutoCloseable {
 
     /** A box with no data folder, which remembers nothing of the bucket over a restart. */
     public Agent(AgentSettings settings, TrafficThread traffic, AppGuard guard, AppKind kind) throws IOException {
-        this(settings, traffic, guard, kind, Memory.NONE, PageCache.NONE);
+        this(settings, Identity.generate(), traffic, guard, kind, Memory.NONE, PageCache.NONE);
     }
 
     /** Opens the port for edges. Nothing is written to the bucket until {@link #start}. */
-    Agent(AgentSettings settings, TrafficThread traffic, AppGuard guard, AppKind kind, Memory memory, PageCache pages)
+    Agent(
+            AgentSettings settings,
+            Identity identity,
+            TrafficThread traffic,
+            AppGuard guard,
+            AppKind kind,
+            Memory memory,
+            PageCache pages)
             throws IOException {
         this.settings = settings;
         node = new Node(Role.BOX, settings.name(), settings.bucket(), settings.wallClock());
@@ -83,7 +104,7 @@ public final class Agent implements AutoCloseable {
         AppHost host = kind.create(metrics, gate);
         apps = new HostedApps(host, settings.timeouts(), guard);
         relay = Relay.toApps(traffic.loop(), Limits.BOX, new RequestGate(gate, apps, metrics, settings.maxRequests()));
-        var identity = Identity.generate();
+        this.identity = identity;
         var port = new BoxPort(
                 identity,
                 relay,
@@ -102,6 +123,7 @@ public final class Agent implements AutoCloseable {
     }
 
     public void serveAdmin(AdminServer server) throws IOException {
+        admin = server;
         HostPort address = new AdminRoutes(node, side, box, apps)
                 .addTo(server)
                 .readiness(this::whyUnfit)
@@ -111,6 +133,7 @@ public final class Agent implements AutoCloseable {
 
     /** Joins the fleet, if the store passes its {@link StoreCheck}. The future completes only if it does not, with why. */
     public CompletableFuture<String> start() {
+        acting.complete(null);
         var _ = StoreCheck.ofBox(node.wholeBucket())
                 .thenAcceptAsync(
                         objection -> {
@@ -145,6 +168,10 @@ public final class Agent implements AutoCloseable {
         reportHealth();
     }
 
+    boolean isHealthy() {
+        return illness == null;
+    }
+
     private void reportHealth() {
         node.context().scheduler().execute(() -> {
             Optional<String> complaint = complaint();
@@ -168,13 +195,37 @@ public final class Agent implements AutoCloseable {
         Duration limit = DRAIN_ALLOWANCE
                 .plus(settings.timeouts().drain().multipliedBy(2))
                 .plus(settings.timeouts().stop());
-        // An edge reads that farewell only after the reply before it, which may still be on its way to a slow client.
-        Duration delivery = Spans.max(FAREWELL, settings.timeouts().drain());
+
         return node.<Boolean>start(done -> box.drain(() -> done.accept(box.drainFinished())))
                 .completeOnTimeout(false, limit.toMillis(), MILLISECONDS)
-                .thenCompose(left ->
-                        relay.drain().thenApply(_ -> left).completeOnTimeout(left, delivery.toMillis(), MILLISECONDS));
+                .thenCompose(left -> drainConnections().thenApply(_ -> left));
     }
+
+    CompletableFuture<Void> drainConnections() {
+        return relay.drain().completeOnTimeout(null, delivery().toMillis(), MILLISECONDS);
+    }
+
+    /** An edge reads a box's farewell only after the reply before it, which may still be on its way to a slow client. */
+    Duration delivery() {
+        return Spans.max(FAREWELL, settings.timeouts().drain());
+    }
+
+    /** Another agent has its ports. */
+    void retire() {
+        retired.complete(null);
+        relay.retire();
+        if (admin != null) {
+            admin.retire();
+            CompletableFuture.delayedExecutor(LAST_ANSWERS.toMillis(), MILLISECONDS)
+                    .execute(admin::close);
+        }
+    }
+
+    boolean hasConnections() {
+        return relay.connections() > 0 || (admin != null && admin.hasConnections());
+    }
+
+    void warmUp() {}
 
     /** Stops serving for good. */
     void halt() {

@@ -2,9 +2,9 @@ package lamplighter.box;
 
 import java.net.InetSocketAddress;
 import java.time.Clock;
-import java.util.Objects;
 import java.util.SortedMap;
 import lamplighter.node.HostPort;
+import lamplighter.node.upgrade.Installation;
 import lamplighter.protocol.agent.apps.AppTimeouts;
 import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.cluster.Profile;
@@ -51,15 +51,8 @@ public record AgentSettings(
 
     Profile profile(InetSocketAddress bound, String key) {
         HostPort address = advertise != null ? advertise : new HostPort(listen.host(), bound.getPort());
-        String version = AgentSettings.class.getPackage().getImplementationVersion();
+
         return new Profile(
-                name,
-                pool,
-                address.toString(),
-                key,
-                weight,
-                Objects.requireNonNullElse(version, "dev"),
-                labels,
-                capacity);
+                name, pool, address.toString(), key, weight, Installation.runningRelease(), labels, capacity);
     }
 }

@@ -3,6 +3,7 @@ package lamplighter.box;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -14,12 +15,18 @@ import lamplighter.box.apps.GuardedLauncher;
 import lamplighter.box.apps.StateApi;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.node.Signals;
+import lamplighter.node.upgrade.Predecessor;
+import lamplighter.node.upgrade.Succession;
 import lamplighter.runner.guard.GuardLink;
 import lamplighter.runner.guard.RunnerSettings;
 import lamplighter.runner.linux.Secrets;
 import lamplighter.transport.net.EventLoops;
+import lamplighter.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** The agent's process. It joins the fleet only once its guard is up, and it does not outlive that guard. */
 @Command(
@@ -29,6 +36,7 @@ import picocli.CommandLine.Mixin;
         footer = {
             "",
             "SIGTERM hands the apps over to other boxes, and exits.",
+            "SIGUSR2 upgrades it to the release that is now installed, and keeps its apps running.",
             "",
             "Example:",
             "  lamplighter box --bucket s3://fleet --name box-1 --pool east \\",
@@ -39,42 +47,71 @@ public final class BoxCommand implements Callable<Integer> {
     private static final System.Logger LOG = System.getLogger(BoxCommand.class.getName());
     private static final int SEAL_SECONDS = 10;
 
+    @Spec
+    private CommandSpec command;
+
     @Mixin
     private BoxOptions options;
+
+    private @Nullable GuardedLauncher launcher;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Optional<RunnerSettings> runner = options.check();
         options.log.install(options.skew.clock());
         CompletableFuture<Void> stop = Signals.stopRequested();
+        var succession = new Succession(command);
+        Predecessor predecessor = succession.predecessor();
         HeapKeeper.start();
+
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);
-        runner.ifPresent(_ -> Secrets.hide()); // Only now that the guard has inherited them.
-        Agent agent = options.open(traffic, guard, appKind(runner, guard, traffic));
+        if (predecessor == null) {
+            guard.startGuard();
+        }
+        runner.ifPresent(_ -> Secrets.hide());
+        Identity identity = predecessor == null
+                ? Identity.generate()
+                : Identity.decode(predecessor.offer(BoxUpgrade.Offer.class).key());
+        var retired = new RetiredAgents(guard, traffic);
+        Agent agent = options.open(identity, traffic, retired, appKind(runner, guard, traffic));
+        var upgrade = new BoxUpgrade(agent, traffic, guard, launcher);
         var _ = guard.lost().thenRun(agent::halt);
 
+        if (predecessor != null) {
+            upgrade.takeOver(predecessor, retired);
+        }
         CompletableFuture.anyOf(guard.ready(), guard.lost()).join();
-        CompletableFuture<String> refused = guard.lost().isDone() ? new CompletableFuture<>() : agent.start();
-        CompletableFuture<Boolean> drained = stop.thenCompose(_ -> {
+        CompletableFuture<String> refused =
+                guard.lost().isDone() || predecessor != null ? new CompletableFuture<>() : agent.start();
+        succession.serve(upgrade, CompletableFuture.anyOf(stop, refused, guard.lost()));
+
+        boolean drained = leave(agent, guard, refused.isDone());
+        succession
+                .drainRetired()
+                .completeOnTimeout(null, agent.delivery().toMillis(), MILLISECONDS)
+                .join();
+        return succession.exit(drained ? 0 : 1);
+    }
+
+    /** Returns whether it handed every app over. */
+    private static boolean leave(Agent agent, GuardLink guard, boolean refused) throws InterruptedException {
+        var drained = CompletableFuture.completedFuture(false);
+        if (!refused && !guard.lost().isDone()) {
             LOG.log(INFO, "asked to stop: handing every app over");
-            return agent.drain();
-        });
-        CompletableFuture.anyOf(drained, refused, guard.lost()).join();
+            drained = agent.drain();
+            CompletableFuture.anyOf(drained, guard.lost()).join();
+        }
         if (guard.lost().isDone()) {
             leaveUnguarded(agent, guard);
-            return 1;
+            return false;
         }
-        if (refused.isDone()) {
+        if (refused || drained.join()) {
             guard.dismiss();
-            return 1;
-        }
-        if (!drained.join()) {
+        } else {
             LOG.log(WARNING, "the handover did not finish; exiting, so the guard kills the apps and seals");
-            return 1;
         }
-        guard.dismiss();
-        return 0;
+        return drained.join();
     }
 
     private Agent.AppKind appKind(Optional<RunnerSettings> runner, GuardLink guard, TrafficThread traffic) {
@@ -83,7 +120,7 @@ public final class BoxCommand implements Callable<Integer> {
         }
         return (metrics, _) -> {
             var stateApi = new StateApi(options.apps.stateAddress, traffic.loop(), metrics);
-            var launcher = new GuardedLauncher(
+            launcher = new GuardedLauncher(
                     guard,
                     runner.get(),
                     options.apps.ports,

@@ -17,6 +17,7 @@ import lamplighter.node.Signals;
 import lamplighter.protocol.agent.apps.AppGuard;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.transport.net.EventLoops;
+import lamplighter.transport.tls.Identity;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +52,11 @@ public final class BoxGroupCommand implements Callable<Integer> {
         List<Agent> agents = new ArrayList<>();
         for (BoxOptions box : boxes) {
             var traffic = new TrafficThread(loops.next());
-            agents.add(box.open(traffic, AppGuard.NONE, (metrics, _) -> DemoApp.on(box.name, traffic, metrics)));
+            agents.add(box.open(
+                    Identity.generate(),
+                    traffic,
+                    AppGuard.NONE,
+                    (metrics, _) -> DemoApp.on(box.name, traffic, metrics)));
         }
         for (int i = 0; i < agents.size(); i++) {
             var _ = agents.get(i).start();

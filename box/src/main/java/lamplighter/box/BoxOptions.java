@@ -27,6 +27,7 @@ import lamplighter.protocol.agent.apps.AppGuard;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.runner.guard.RunnerSettings;
 import lamplighter.runner.meter.LinuxMachine;
+import lamplighter.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -217,23 +218,22 @@ final class BoxOptions {
     }
 
     /** An agent with its ports open and its health checked, which has yet to start. */
-    Agent open(TrafficThread traffic, AppGuard guard, Agent.AppKind kind) throws IOException {
+    Agent open(Identity identity, TrafficThread traffic, AppGuard guard, Agent.AppKind kind) throws IOException {
         AdminServer server = admin.server();
         var remembered = new MemoryFile(
                 data, bucket.location() + " at " + bucket.config().endpoint());
         Runtime.getRuntime().addShutdownHook(new Thread(remembered::flush));
-        var agent = new Agent(
-                settings(),
-                traffic,
-                guard,
-                kind,
-                remembered,
-                new PageFiles(data.resolve("pages"), PageFiles.USUAL_BYTES));
+        var pages = new PageFiles(data.resolve("pages"), PageFiles.USUAL_BYTES);
+        var agent = new Agent(settings(), identity, traffic, guard, kind, remembered, pages);
+        var _ = agent.acting.thenRun(pages::clear);
         agent.serveAdmin(server);
         healthCommand()
                 .map(program -> new HealthCheck(
                         program, apps.environment(name, pool), healthInterval, traffic, agent::setHealthy))
-                .ifPresent(HealthCheck::start);
+                .ifPresent(check -> {
+                    var _ = agent.acting.thenRun(() -> check.start(agent.isHealthy()));
+                    var _ = agent.retired.thenRun(check::stop);
+                });
         return agent;
     }
 

@@ -22,6 +22,7 @@ final class HealthCheck {
     private final BiConsumer<Boolean, String> verdict;
     private boolean healthy = true;
     private int dissents;
+    private volatile boolean stopped;
 
     HealthCheck(
             String program,
@@ -37,12 +38,21 @@ final class HealthCheck {
         this.verdict = verdict;
     }
 
-    void start() {
-        scheduler.execute(this::check);
+    void start(boolean wasHealthy) {
+        scheduler.execute(() -> {
+            healthy = wasHealthy;
+            check();
+        });
+    }
+
+    void stop() {
+        stopped = true;
     }
 
     private void check() {
-        Program.run(command, TIMEOUT, scheduler, this::judge);
+        if (!stopped) {
+            Program.run(command, TIMEOUT, scheduler, this::judge);
+        }
     }
 
     private void judge(Optional<String> failure) {

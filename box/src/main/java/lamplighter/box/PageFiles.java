@@ -24,7 +24,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.binding.StatePage;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link PageCache} in a folder, which it empties first. A thread of its own does the I/O, so a slow disk delays no beat. */
+/** A {@link PageCache} in a folder. A thread of its own does the I/O, so a slow disk delays no beat. */
 final class PageFiles implements PageCache {
     static final long USUAL_BYTES = 1L << 30;
 
@@ -54,6 +54,10 @@ final class PageFiles implements PageCache {
     PageFiles(Path folder, long mostBytes) {
         this.folder = folder;
         this.mostBytes = mostBytes;
+    }
+
+    /** Before its first use, and once no earlier agent uses the folder. */
+    void clear() {
         thread.execute(this::empty);
     }
 

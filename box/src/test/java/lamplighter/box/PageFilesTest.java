@@ -25,6 +25,7 @@ class PageFilesTest {
     void itKeepsNoMoreThanItsShareAndDropsOneSlotsPagesAtATime() throws Exception {
         Path leftover = Files.createFile(folder.resolve("99"));
         var pages = new PageFiles(folder, 3L * BODY.length);
+        pages.clear();
         for (String key : List.of(FIRST, SECOND, OTHER_SLOTS)) {
             pages.put(key, BODY);
             eventually("it is kept", () -> Arrays.equals(read(pages, key), BODY));

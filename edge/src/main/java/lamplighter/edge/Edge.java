@@ -30,10 +30,13 @@ import lamplighter.transport.tls.Identity;
 final class Edge implements AutoCloseable {
     private static final int LINK_THREADS = 2;
 
+    final ControlPlane control;
+
     private final Node node;
+    private final AdminServer admin;
     private final EventLoopGroup linkLoops = EventLoops.create("link", LINK_THREADS);
     private final EventLoopGroup proxyLoops;
-    private final ControlPlane control;
+
     private final Relay relay;
     private final CatalogChanges changes;
     private final EdgeApi api;
@@ -51,6 +54,7 @@ final class Edge implements AutoCloseable {
             AdminServer admin) {
         FailureClasses.initialise();
         this.node = node;
+        this.admin = admin;
         var profile = new EdgeProfile(name, pool, identity.fingerprint());
         Context context = node.context();
         control = new ControlPlane(
@@ -94,6 +98,16 @@ final class Edge implements AutoCloseable {
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+    }
+
+    /** Another process has its ports. */
+    void retire() {
+        relay.retire();
+        admin.retire();
+    }
+
+    boolean hasConnections() {
+        return relay.connections() > 0 || admin.hasConnections();
     }
 
     private final class Upstreams implements ControlPlane.Upstreams {

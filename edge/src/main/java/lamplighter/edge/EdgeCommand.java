@@ -1,5 +1,7 @@
 package lamplighter.edge;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -19,6 +21,8 @@ import lamplighter.node.Signals;
 import lamplighter.node.admin.AdminOptions;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.doctor.StoreCheck;
+import lamplighter.node.upgrade.Predecessor;
+import lamplighter.node.upgrade.Succession;
 import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.cluster.Profile;
@@ -27,7 +31,9 @@ import lamplighter.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code lamplighter edge}. */
 @Command(
@@ -36,6 +42,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         abbreviateSynopsis = true,
         footer = {
+            "%nSIGUSR2 upgrades it to the release that is now installed, and keeps its connections.",
             "%nExample:",
             "  lamplighter edge --bucket s3://fleet --name edge-1 --pool dc --listen 0.0.0.0:8080 --admin :9080"
         })
@@ -70,6 +77,9 @@ public final class EdgeCommand implements Callable<Integer> {
             description = "Where it keeps its key, routes and withdrawals, so that it can restart without the bucket.")
     private @Nullable Path data;
 
+    @Spec
+    private CommandSpec command;
+
     @Mixin
     private AdminOptions adminOptions;
 
@@ -93,9 +103,14 @@ public final class EdgeCommand implements Callable<Integer> {
     private ClockSkewOption skew;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         logs.install(skew.clock());
-        var identity = CompletableFuture.supplyAsync(Identity::generate);
+        var succession = new Succession(command);
+        Predecessor predecessor = succession.predecessor();
+        var identity = predecessor == null
+                ? CompletableFuture.supplyAsync(Identity::generate)
+                : CompletableFuture.completedFuture(Identity.decode(
+                        predecessor.offer(EdgeUpgrade.Offer.class).key()));
         var log = System.getLogger(EdgeCommand.class.getName());
         var stop = Signals.stopRequested();
         StoreConfig config = bucket.config();
@@ -124,16 +139,24 @@ public final class EdgeCommand implements Callable<Integer> {
             var unfit = new CompletableFuture<String>();
             var _ = StoreCheck.ofEdge(writer.wholeBucket())
                     .thenAccept(objection -> objection.ifPresent(unfit::complete));
-            CompletableFuture.anyOf(stop, unfit).join();
+            var upgrade = new EdgeUpgrade(edge, identity.join(), kept, () -> {
+                if (!edge.drain(drainTimeout)) {
+                    log.log(Level.WARNING, "closing the connections left after " + Quantities.format(drainTimeout));
+                }
+            });
+            if (predecessor != null) {
+                upgrade.takeOver(predecessor);
+            }
+            succession.serve(upgrade, CompletableFuture.anyOf(stop, unfit));
             if (unfit.isDone()) {
                 throw new IllegalStateException(unfit.join());
             }
             log.log(Level.INFO, "draining");
-            if (!edge.drain(drainTimeout)) {
-                log.log(Level.WARNING, "closing the connections left after " + Quantities.format(drainTimeout));
-            }
+            var retired = succession.drainRetired().completeOnTimeout(null, drainTimeout.toMillis(), MILLISECONDS);
+            upgrade.drainConnections();
+            retired.join();
         }
-        return 0;
+        return succession.exit(0);
     }
 
     static final class EdgeName extends Parsing<String> {

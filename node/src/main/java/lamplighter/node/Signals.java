@@ -20,9 +20,14 @@ public final class Signals {
      */
     public static CompletableFuture<Void> stopRequested() {
         handle("HUP", () -> {});
-        handle("TERM", () -> STOP.complete(null));
-        handle("INT", () -> STOP.complete(null));
+        handle("TERM", Signals::requestStop);
+        handle("INT", Signals::requestStop);
         return STOP.copy();
+    }
+
+    /** As if SIGTERM had come. */
+    public static void requestStop() {
+        STOP.complete(null);
     }
 
     /** Runs the action, instead of the default, at each signal of that name, such as {@code HUP}. */

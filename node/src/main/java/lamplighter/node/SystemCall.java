@@ -12,19 +12,36 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Locale;
 
-/** Linux's calls for namespaces and mounts, which the JDK lacks, by their numbers on x86-64 and on AArch64. */
+/** Linux's calls that the JDK lacks, by their numbers on x86-64 and on AArch64. */
 @SuppressWarnings("restricted")
 public enum SystemCall {
+    ACCEPT4(288, 242),
+    BIND(49, 200),
     CLOSE(3, 57),
+    CLOSE_RANGE(436, 436),
+    CONNECT(42, 203),
+    DUP3(292, 24),
+    EXECVE(59, 221),
+    GETEUID(107, 175),
     GETSOCKOPT(55, 209),
+    LISTEN(50, 201),
+    MEMFD_CREATE(319, 279),
     MOUNT(165, 40),
     MOUNT_SETATTR(442, 442),
     MOVE_MOUNT(429, 429),
     OPEN_TREE(428, 428),
     OPENAT(257, 56),
+    PPOLL(271, 73),
+    PRCTL(157, 167),
+    READ(0, 63),
+    RECVMSG(47, 212),
+    RT_SIGPROCMASK(14, 135),
+    SENDMSG(46, 211),
     SETNS(308, 268),
+    SHUTDOWN(48, 210),
     SOCKET(41, 198),
-    UNSHARE(272, 97);
+    UNSHARE(272, 97),
+    WRITE(1, 64);
 
     public static final int AT_FDCWD = -100;
     public static final int O_CLOEXEC = 0x80000;
@@ -35,6 +52,8 @@ public enum SystemCall {
             Linker.Option.firstVariadicArg(1),
             Linker.Option.captureCallState("errno"));
     private static final MethodHandle STRERROR = link("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
+
+    private static final int EINTR = 4;
 
     private final long number;
 
@@ -97,6 +116,9 @@ public enum SystemCall {
                 return result;
             }
             int errno = state.get(JAVA_INT, 0);
+            if (errno == EINTR && this != CLOSE) {
+                return call(arguments);
+            }
             var reason = ((MemorySegment) STRERROR.invokeExact(errno)).reinterpret(Integer.MAX_VALUE);
             throw new Failure(name().toLowerCase(Locale.ROOT) + ": " + reason.getString(0), errno);
         } catch (Failure | RuntimeException | Error e) {

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Stands in for standard error, so that a log that nobody reads cannot hold up a beat, a request or a freeze. When
  * 1,024 lines are waiting, further ones are dropped, and counted in the log once it moves again.
  */
-final class UnblockedLog extends OutputStream {
+public final class UnblockedLog extends OutputStream {
     private static final byte[] MARK = new byte[0];
     private static final Duration LAST_WORDS = Duration.ofMillis(500);
     private static final UnblockedLog LOG = over(System.err);
@@ -46,7 +46,7 @@ final class UnblockedLog extends OutputStream {
     }
 
     /** For a node that is ending: gives the waiting lines, if any, a moment to be written. */
-    static void finish() {
+    public static void finish() {
         LOG.marksReached.drainPermits();
         LOG.lines.offer(MARK);
         try {

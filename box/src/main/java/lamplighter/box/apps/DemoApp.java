@@ -131,6 +131,11 @@ public final class DemoApp implements AppRun {
     }
 
     @Override
+    public boolean isInsideAgent() {
+        return true;
+    }
+
+    @Override
     public void stop() {
         if (!stopped) {
             stopped = true;

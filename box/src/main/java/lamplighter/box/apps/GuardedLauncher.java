@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import lamplighter.node.BootClock;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.node.secrets.SecretKeys;
@@ -16,6 +19,7 @@ import lamplighter.protocol.agent.apps.Machine;
 import lamplighter.protocol.agent.apps.RunTenure;
 import lamplighter.protocol.agent.apps.RunUsage;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Words;
@@ -49,8 +53,18 @@ public final class GuardedLauncher implements Launcher {
     private final Map<Integer, RunSockets> socketsByRun = new HashMap<>();
 
     private final SocketTable sockets = new SocketTable();
-    private int awake;
+    private final Map<Integer, Launched> awake = new HashMap<>();
+
+    /** An earlier agent's runs, until each has its listener again. */
+    private final Map<AppId, Launched> inherited = new HashMap<>();
+
+    private GuardLink.@Nullable Saved inheritedGuard;
     private LocalTick complainedAt = LocalTick.LONG_AGO;
+
+    record Launched(int run, AppId app, Ports.Reservation port, String token) {}
+
+    /** As an agent passes it to its successor. It is a stored format. */
+    public record Saved(List<Launched> runs, StateApi.Saved stateApi) {}
 
     public GuardedLauncher(
             GuardLink guard,
@@ -78,22 +92,56 @@ public final class GuardedLauncher implements Launcher {
         return machine;
     }
 
+    /** Whether it can be {@linkplain #save saved}. */
+    public boolean isAtRest() {
+        return stateApi.isAtRest();
+    }
+
+    /** @param descriptors is given each that the result names */
+    public Saved save(IntConsumer descriptors) {
+        awake.values().forEach(run -> descriptors.accept(run.port().socket()));
+        return new Saved(List.copyOf(awake.values()), stateApi.save(descriptors));
+    }
+
+    /** Each run is then {@linkplain #launch launched} again, which starts nothing. */
+    public void restore(Saved saved, GuardLink.Saved ofGuard, IntUnaryOperator descriptors) {
+        inheritedGuard = ofGuard;
+        for (Launched run : saved.runs()) {
+            var port = new Ports.Reservation(
+                    run.port().port(), descriptors.applyAsInt(run.port().socket()));
+            inherited.put(run.app(), new Launched(run.run(), run.app(), port, run.token()));
+        }
+        stateApi.restore(saved.stateApi(), descriptors);
+    }
+
+    /** What was saved is another agent's now. */
+    public void retire() {
+        stateApi.retire();
+        awake.values().forEach(run -> run.port().close());
+        awake.clear();
+    }
+
     @Override
     public OptionalInt launch(RunTenure tenure, RunListener listener) {
+        Launched known = inherited.remove(tenure.app().id());
+        if (known != null) {
+            guard.restore(requireNonNull(inheritedGuard), known.run(), follow(known, tenure, listener));
+            return OptionalInt.of(known.run());
+        }
         RunSpec spec;
         try {
             spec = specOf(tenure.app(), tenure.definition());
         } catch (SecretKeys.Unopened e) {
             return OptionalInt.of(guard.refuse(listener, Ending.unavailable(requireNonNull(e.getMessage()))));
         }
-        boolean hasRoom = awake < maxAwake;
+        boolean hasRoom = awake.size() < maxAwake;
         Optional<Ports.Reservation> free = hasRoom ? ports.reserve() : Optional.empty();
         if (free.isEmpty()) {
             complain(hasRoom ? "no port of --app-ports is free" : "--max-awake apps are running");
             return OptionalInt.empty();
         }
         Ports.Reservation port = free.get();
-        String token = stateApi.grant(tenure);
+        String token = stateApi.newToken();
         Run next = newRun(
                 tenure.app(),
                 spec,
@@ -103,8 +151,14 @@ public final class GuardedLauncher implements Launcher {
                         "LAMPLIGHTER_GENERATION", Long.toString(tenure.firstGeneration()),
                         "LAMPLIGHTER_STATE_URL", stateApi.url(),
                         "LAMPLIGHTER_STATE_TOKEN", token));
-        awake++;
-        guard.start(next, new RunListener() {
+        guard.start(next, follow(new Launched(next.id(), tenure.app().id(), port, token), tenure, listener));
+        return OptionalInt.of(next.id());
+    }
+
+    private RunListener follow(Launched launched, RunTenure tenure, RunListener listener) {
+        awake.put(launched.run(), launched);
+        stateApi.grant(launched.token(), tenure);
+        return new RunListener() {
             @Override
             public void heldBack(int run, boolean isHeld) {
                 listener.heldBack(run, isHeld);
@@ -124,7 +178,7 @@ public final class GuardedLauncher implements Launcher {
             public void started(int run, String address) {
                 machine.started(run, guard.membersOf(run));
                 if (address.contains("@")) {
-                    reach(next, token, NetworkNamespace.parse(address.substring(address.indexOf('@') + 1)));
+                    reach(launched, tenure.app(), NetworkNamespace.parse(address.substring(address.indexOf('@') + 1)));
                 } else {
                     socketsByRun.put(run, new RunSockets(sockets, address, guard.membersOf(run)));
                 }
@@ -133,24 +187,28 @@ public final class GuardedLauncher implements Launcher {
 
             @Override
             public void gone(int run, Ending ending) {
-                awake--;
+
                 machine.gone(run);
                 socketsByRun.remove(run);
-                stateApi.revoke(token);
-                port.close();
+                stateApi.revoke(launched.token());
+                if (awake.remove(run, launched)) {
+                    launched.port().close();
+                }
                 listener.gone(run, ending);
             }
-        });
-        return OptionalInt.of(next.id());
+        };
     }
 
-    private void reach(Run run, String token, NetworkNamespace network) {
-        var _ = stateApi.listenInside(network, token).addListener(listening -> {
+    private void reach(Launched run, AppRef app, NetworkNamespace network) {
+        if (stateApi.listensInside(run.token()) || !awake.containsKey(run.run())) {
+            return; // That is the work of the last agent, or of the next.
+        }
+        var _ = stateApi.listenInside(network, run.token()).addListener(listening -> {
             if (listening.isSuccess()) {
-                guard.reached(run.id());
+                guard.reached(run.run());
             } else {
-                LOG.log(WARNING, "app " + run.app() + " cannot be given the state API: " + listening.cause());
-                guard.kill(run.id());
+                LOG.log(WARNING, "app " + app.name() + " cannot be given the state API: " + listening.cause());
+                guard.kill(run.run());
             }
         });
     }
@@ -206,7 +264,7 @@ public final class GuardedLauncher implements Launcher {
         LocalTick now = BootClock.now();
         if (complainedAt.plus(COMPLAINT_GAP).isBefore(now)) {
             complainedAt = now;
-            LOG.log(WARNING, "the box is full at " + awake + " apps: " + why);
+            LOG.log(WARNING, "the box is full at " + awake.size() + " apps: " + why);
         }
     }
 

@@ -1,15 +1,19 @@
 package lamplighter.box.apps;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
-import java.nio.channels.DatagramChannel;
 import java.nio.channels.SocketChannel;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import lamplighter.node.Descriptors;
+import lamplighter.node.SystemCall;
 
 /**
  * Gives each run a port that no other app on the machine gets until that run is confirmed gone, so that a request
@@ -21,19 +25,18 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Ports {
     private static final int TRIES_FOR_A_RESTED_PORT = 64;
 
+    private static final byte AF_INET = 2;
+    private static final int SOCK_DGRAM = 2;
+
     private final int first;
     private final int count;
     private int next;
 
     /** A port that is held until it is closed. */
-    record Reservation(int port, DatagramChannel claim) implements AutoCloseable {
+    record Reservation(int port, int socket) implements AutoCloseable {
         @Override
         public void close() {
-            try {
-                claim.close();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            Descriptors.close(socket);
         }
     }
 
@@ -80,9 +83,13 @@ public final class Ports {
     private static Optional<Reservation> tryToReserve(int port, boolean reuse) {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         Reservation reservation = null;
-        try (var trial = SocketChannel.open(StandardProtocolFamily.INET)) {
-            reservation = new Reservation(port, DatagramChannel.open(StandardProtocolFamily.INET));
-            reservation.claim().bind(address);
+        try (var trial = SocketChannel.open(StandardProtocolFamily.INET);
+                var arena = Arena.ofConfined()) {
+            // Not the JDK's socket, which could not be passed on in an upgrade.
+            reservation =
+                    new Reservation(port, (int) SystemCall.SOCKET.call(AF_INET, SOCK_DGRAM | SystemCall.O_CLOEXEC));
+            byte[] loopback = Arrays.copyOf(new byte[] {AF_INET, 0, (byte) (port >> 8), (byte) port, 127, 0, 0, 1}, 16);
+            SystemCall.BIND.call(reservation.socket(), arena.allocateFrom(JAVA_BYTE, loopback), loopback.length);
             trial.setOption(StandardSocketOptions.SO_REUSEADDR, reuse).bind(address);
             return Optional.of(reservation);
         } catch (IOException taken) {

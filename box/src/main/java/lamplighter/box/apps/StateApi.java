@@ -22,6 +22,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -35,14 +36,20 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import lamplighter.node.Descriptors;
 import lamplighter.node.HostPort;
 import lamplighter.node.Listening;
 import lamplighter.node.NetworkNamespace;
@@ -52,7 +59,6 @@ import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.transport.http.Limits;
-import lamplighter.transport.net.EventLoops;
 
 /**
  * Where apps read and commit their state. A token names one app under one tenure, and dies with its run, so an app can
@@ -70,6 +76,9 @@ public final class StateApi {
     private static final String NO_APP = "";
     private static final int IDLE_SECONDS = 120;
 
+    /** With its head, and the framing of chunks. */
+    private static final int MOST_REQUEST_BYTES = 8 * SavedState.MAX_BYTES;
+
     /** So many dead tokens are still told "fenced out"; older ones are merely unknown. */
     private static final int REVOKED_KEPT = 1024;
 
@@ -79,6 +88,8 @@ public final class StateApi {
     private final AppMetrics metrics;
     private final String url;
     private final ServerBootstrap server;
+    private final EventLoop loop;
+    private final Channel port;
     private final InetSocketAddress bound;
 
     /** The ports inside runs that have a network of their own, by token. */
@@ -89,6 +100,15 @@ public final class StateApi {
 
     private final int maxConnections;
     private int connections;
+    private boolean retired;
+
+    /** The same, in the order in which their last requests came, which a successor keeps. */
+    private final SequencedSet<Channel> byLastRequest = new LinkedHashSet<>();
+
+    /** As an agent passes it to its successor. The apps' connections stay open. */
+    record Saved(List<String> revoked, Map<String, Integer> innerPorts, List<SavedConnection> connections) {}
+
+    record SavedConnection(int socket, byte[] unanswered) {}
 
     /** Listens. Not from the loop. */
     public StateApi(HostPort address, EventLoop loop, AppMetrics metrics) throws IOException {
@@ -98,14 +118,14 @@ public final class StateApi {
     StateApi(HostPort address, EventLoop loop, AppMetrics metrics, int maxConnections) throws IOException {
         this.maxConnections = maxConnections;
         this.metrics = metrics;
+        this.loop = loop;
         // Each read goes on until the socket is empty, and so finds a close that follows the request.
         var toTheEnd = new FixedRecvByteBufAllocator(2 * SavedState.MAX_BYTES).respectMaybeMoreData(false);
-        server = new ServerBootstrap()
-                .group(loop)
-                .channelFactory(EventLoops.listeners())
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, toTheEnd);
-        bound = Listening.open(server, address.resolve(), "--state-listen " + address, this::accept)
-                .address();
+        server = new ServerBootstrap().group(loop).childOption(ChannelOption.RECVBUF_ALLOCATOR, toTheEnd);
+
+        var listening = Listening.open(server, address.resolve(), "--state-listen", this::accept);
+        port = listening.channel();
+        bound = listening.address();
         url = "http://" + new HostPort(address.host(), bound.getPort()) + PATH;
     }
 
@@ -113,18 +133,71 @@ public final class StateApi {
         return url;
     }
 
-    String grant(RunTenure tenure) {
+    String newToken() {
         byte[] secret = new byte[24];
         random.nextBytes(secret);
-        String token = HexFormat.of().formatHex(secret);
+        return HexFormat.of().formatHex(secret);
+    }
+
+    void grant(String token, RunTenure tenure) {
         grants.put(token, tenure);
-        return token;
+    }
+
+    boolean isAtRest() {
+        return innerPorts.values().stream().allMatch(Channel::isActive);
+    }
+
+    /** While no commit is being written. One that waits is unanswered, and so the next agent makes it. */
+    Saved save(IntConsumer descriptors) {
+        var ports = new HashMap<String, Integer>();
+        innerPorts.forEach((token, port) -> ports.put(token, Descriptors.of(port)));
+        List<SavedConnection> open = byLastRequest.stream()
+                .filter(Channel::isActive)
+                .map(channel -> new SavedConnection(
+                        Descriptors.of(channel),
+                        channel.pipeline().get(UnansweredBytes.class).bytes()))
+                .toList();
+        ports.values().forEach(descriptors::accept);
+        open.forEach(connection -> descriptors.accept(connection.socket()));
+        return new Saved(List.copyOf(revoked), ports, open);
+    }
+
+    /** It touches no socket before the loop's next task. */
+    void restore(Saved saved, IntUnaryOperator descriptors) {
+        revoked.addAll(saved.revoked());
+        loop.execute(() -> {
+            for (SavedConnection connection : saved.connections()) {
+                var channel = new EpollSocketChannel(descriptors.applyAsInt(connection.socket()));
+                channel.config().setOptions(server.config().childOptions());
+                accept(channel);
+                var _ = loop.register(channel);
+                channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(connection.unanswered()));
+            }
+            saved.innerPorts()
+                    .forEach((token, port) -> innerPorts.put(
+                            token,
+                            Listening.adopt(server, descriptors.applyAsInt(port), this::accept)
+                                    .channel()));
+        });
+    }
+
+    void retire() {
+        Stream.of(Set.of(port), innerPorts.values(), byLastRequest)
+                .flatMap(Collection::stream)
+                .toList()
+                .forEach(Descriptors::letGo);
+        innerPorts.clear();
+        retired = true;
+    }
+
+    boolean listensInside(String token) {
+        return innerPorts.containsKey(token);
     }
 
     /** Listens at the same address in that network, until the token is revoked. */
     Future<Void> listenInside(NetworkNamespace network, String token) {
         try {
-            ChannelFuture binding = network.inside(() -> server.bind(bound));
+            ChannelFuture binding = network.inside(() -> Listening.bind(server, bound, this::accept));
             innerPorts.put(token, binding.channel());
             return binding;
         } catch (IOException e) {
@@ -133,9 +206,9 @@ public final class StateApi {
     }
 
     void revoke(String token) {
-        Channel port = innerPorts.remove(token);
-        if (port != null) {
-            var _ = port.close();
+        Channel inner = innerPorts.remove(token);
+        if (inner != null) {
+            var _ = inner.close();
         }
         grants.remove(token);
         revoked.add(token);
@@ -154,10 +227,15 @@ public final class StateApi {
         }
         var connection = new Connection();
         connection.chargeTo(NO_APP, channel);
-        var _ = channel.closeFuture().addListener(_ -> connection.discharge(channel));
+        byLastRequest.add(channel);
+        var _ = channel.closeFuture().addListener(_ -> {
+            connection.discharge(channel);
+            byLastRequest.remove(channel);
+        });
         channel.pipeline()
                 .addLast(
                         new ReadTimeoutHandler(IDLE_SECONDS),
+                        new UnansweredBytes(MOST_REQUEST_BYTES),
                         new HttpServerCodec(),
                         new HttpServerKeepAliveHandler(),
                         new HttpObjectAggregator(SavedState.MAX_BYTES),
@@ -192,6 +270,9 @@ public final class StateApi {
                 return;
             }
             busy = true;
+            if (context.channel().isOpen()) {
+                byLastRequest.addLast(context.channel());
+            }
             String credentials = request.headers().get(AUTHORIZATION, "");
             boolean isBearer = credentials.regionMatches(true, 0, BEARER, 0, BEARER.length());
             String token = isBearer ? credentials.substring(BEARER.length()) : "";
@@ -266,6 +347,9 @@ public final class StateApi {
         }
 
         private void answer(ChannelHandlerContext context, HttpResponseStatus status, byte[] body) {
+            if (retired) {
+                return; // The connection and its request are the successor's.
+            }
             busy = false;
             var response = new DefaultFullHttpResponse(HTTP_1_1, status, Unpooled.wrappedBuffer(body));
             HttpUtil.setContentLength(response, body.length);

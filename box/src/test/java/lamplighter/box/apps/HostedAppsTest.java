@@ -24,7 +24,8 @@ class HostedAppsTest {
         var traffic = new TrafficThread(group.next());
         Path orders = Files.createFile(folder.resolve("orders"));
         var guard = new GuardLink(
-                List.of("/bin/sh", "-c", "sed -u /Dismiss/q >\"$0\"; exit", orders.toString()), null, traffic);
+                        List.of("/bin/sh", "-c", "sed -u /Dismiss/q >\"$0\"; exit", orders.toString()), null, traffic)
+                .startGuard();
         var metrics = new AppMetrics(new PrometheusRegistry());
         var apps = new HostedApps(DemoApp.on("a", traffic, metrics), AppTimeouts.DEFAULT, guard);
         try {

@@ -44,7 +44,7 @@ class StateApiTest {
     @BeforeEach
     void open() throws Exception {
         api = new StateApi(new HostPort("127.0.0.1", 0), loop, new AppMetrics(new PrometheusRegistry()));
-        shop = loop.submit(() -> api.grant(tenure.run("shop"))).get();
+        shop = grant("shop");
     }
 
     @AfterEach
@@ -65,7 +65,7 @@ class StateApiTest {
 
     @Test
     void tokenReachesOnlyItsOwnApp() throws Exception {
-        String blog = loop.submit(() -> api.grant(tenure.run("blog"))).get();
+        String blog = grant("blog");
         var put = call("PUT", shop, "the shop's");
         tenure.nextCommit().accept(Commit.SAVED);
         put.get();
@@ -134,8 +134,8 @@ class StateApiTest {
     @Test
     void anAppThatLeaksConnectionsLosesItsOwnAndNotItsNeighboursCommit() throws Exception {
         api = new StateApi(new HostPort("127.0.0.1", 0), loop, new AppMetrics(new PrometheusRegistry()), 8);
-        String blog = loop.submit(() -> api.grant(tenure.run("blog"))).get();
-        String leaky = loop.submit(() -> api.grant(tenure.run("leaky"))).get();
+        String blog = grant("blog");
+        String leaky = grant("leaky");
         var earlier = call("PUT", blog, "one");
         var commit = tenure.nextCommit();
         var leaked = new ArrayList<Socket>();
@@ -163,5 +163,11 @@ class StateApiTest {
                 .header("Authorization", "Bearer " + token)
                 .method(method, BodyPublishers.ofString(body));
         return client.sendAsync(request.build(), BodyHandlers.ofString());
+    }
+
+    private String grant(String app) throws Exception {
+        String token = api.newToken();
+        loop.submit(() -> api.grant(token, tenure.run(app))).get();
+        return token;
     }
 }

@@ -138,7 +138,7 @@ final class Processes implements AutoCloseable {
 
     private Process launch(String name, List<String> arguments) throws IOException {
         var command = new ArrayList<>(DEAF_TO_CTRL_C);
-        command.add(launcher());
+        command.add(System.getProperty("lamplighter.installed", launcher()));
         command.addAll(arguments);
         var builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)

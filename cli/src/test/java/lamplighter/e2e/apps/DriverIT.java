@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
+import lamplighter.e2e.Installed;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,21 @@ class DriverIT {
 
         Probe.awaitGone(apps);
         Probe.awaitGone(List.of(lastResort));
+    }
+
+    @Test
+    void appsOutlastAnUpgradeAndDieWithTheFirstProcess() throws IOException {
+        Daemon box = startBox("");
+        edge.increment("shop.test");
+        long app = pidOf("shop.test");
+
+        Installed.upgrade(box);
+        assertThat(edge.increment("shop.test").path("count").asInt()).isEqualTo(2);
+        edge.served("blog.test");
+        assertThat(pidOf("shop.test")).isEqualTo(app);
+
+        box.kill();
+        Probe.awaitGone(List.of(app, pidOf("blog.test")));
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
+import lamplighter.e2e.Installed;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,17 @@ class ContainerLifeIT {
 
         assertThat(get(app, "/state")).isEqualTo("saved");
         assertThat(box.log()).doesNotContainPattern("app " + app + " .*did not exit when asked");
+    }
+
+    @Test
+    void itOutlastsAnUpgradeOfItsBoxAndStillReachesItsState() {
+        wake("direct-upgraded");
+        Installed.upgrade(box);
+        assertThat(get("direct-upgraded", "/whole")).isEqualTo("half and half");
+        assertThat(box.log()).containsOnlyOnce("app direct-upgraded ");
+
+        cluster.ok("apps", "restart", "direct-upgraded");
+        assertThat(get("direct-upgraded", "/state")).isEqualTo("saved");
     }
 
     @Test

@@ -5,19 +5,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.PreferHeapByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.WriteTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -46,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminServer implements AutoCloseable {
     private static final EventLoopGroup THREAD =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin", true), NioIoHandler.newFactory());
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin", true), Listening.transport());
 
     private final InetSocketAddress address;
     private final Access access;
@@ -61,6 +64,7 @@ public final class AdminServer implements AutoCloseable {
     private final Set<Channel> changing = new HashSet<>();
 
     private boolean refusing;
+    private volatile boolean retired;
 
     public AdminServer(InetSocketAddress address, @Nullable String token) {
         this(address, new Access(address.getAddress().isLoopbackAddress(), token), Limits.DEFAULT);
@@ -112,13 +116,12 @@ public final class AdminServer implements AutoCloseable {
     public HostPort start() throws IOException {
         var server = new ServerBootstrap()
                 .group(THREAD)
-                .channel(NioServerSocketChannel.class)
                 .childOption(
                         ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)))
                 .childOption(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
                         new WriteBufferWaterMark(Limits.STREAM_BACKLOG_BYTES, Limits.STREAM_BACKLOG_BYTES));
-        var port = Listening.open(server, address, "--admin " + HostPort.of(address), this::accept);
+        var port = Listening.open(server, address, "--admin", this::accept);
         channels.add(port.channel());
         return new HostPort(address.getHostString(), port.address().getPort());
     }
@@ -138,6 +141,7 @@ public final class AdminServer implements AutoCloseable {
                                 .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
                                 .setMaxHeaderSize(Limits.HEADER_BYTES)),
                         new HttpServerKeepAliveHandler(),
+                        new LastAnswer(),
                         new HttpObjectAggregator(Limits.BODY_BYTES, true),
                         new AdminConnection(channel, routes, access, limits, idle, changing));
     }
@@ -160,6 +164,25 @@ public final class AdminServer implements AutoCloseable {
         }
         refusing = true;
         var _ = channel.close();
+    }
+
+    /** Another process has the port now, so each connection closes after its next answer. */
+    public void retire() {
+        retired = true;
+    }
+
+    public boolean hasConnections() {
+        return !channels.isEmpty();
+    }
+
+    private final class LastAnswer extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void write(ChannelHandlerContext context, Object piece, ChannelPromise written) {
+            if (retired && piece instanceof HttpResponse answer) {
+                HttpUtil.setKeepAlive(answer, false);
+            }
+            var _ = context.write(piece, written);
+        }
     }
 
     @Override

@@ -21,11 +21,12 @@ final class BeatComposer {
     private final Context context;
     private final String incarnation;
     private final Profile profile;
-    private final NameClaim.Vacancy vacancy;
+    final NameClaim.Vacancy vacancy;
     private final RosterFollower follower;
     private final Lease lease;
-    private final LocalTick born;
+
     private final LoadNews news = new LoadNews();
+    LocalTick born;
 
     BeatComposer(
             Context context,

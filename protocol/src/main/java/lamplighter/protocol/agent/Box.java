@@ -11,18 +11,22 @@ import java.util.stream.Stream;
 import lamplighter.protocol.agent.lease.NameClaim;
 import lamplighter.protocol.agent.lease.OwnSeal;
 import lamplighter.protocol.agent.lease.ShortLease;
+import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.Holdings;
 import lamplighter.protocol.agent.slots.SeenBinding;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.Scope;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Receipt;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
@@ -66,6 +70,10 @@ public final class Box {
 
     private boolean killing;
     private boolean halted;
+
+    /** Whether another agent on this machine acts for the box: it has yet to hand over to this one, or has taken over from it. */
+    private boolean standsBy;
+
     private List<String> past = List.of();
     private @Nullable String complaint;
     private @Nullable Runnable drained;
@@ -107,6 +115,104 @@ public final class Box {
         lookForReports();
     }
 
+    /** Instead of {@link #start}, for an agent that is to take over from another. It only reads, and is ready once it knows the roster and the edges. */
+    public void standBy(Runnable ready) {
+        standsBy = true;
+        follower.refresh(() -> edges.check("", _ -> ready.run()));
+    }
+
+    /** Runs the task once the roster of that epoch has been read, or a new read has not brought it. */
+    public void reach(long epoch, Runnable then) {
+        follower.reach(epoch, then);
+    }
+
+    /** Whether the box has joined, and no beat has landed for so long that it has stopped, or serves only on its witnesses. */
+    public boolean isCutOff() {
+        return current != null
+                && !current.lease().until().equals(LocalTick.LONG_AGO)
+                && !current.lease().runsOnBeats();
+    }
+
+    /**
+     * Takes a step towards a moment at which the box can be {@linkplain #save saved}. Call it every few milliseconds, until it
+     * returns null or the caller gives up and calls {@link #carryOn}.
+     *
+     * @return what it still waits for
+     */
+    public @Nullable String settle() {
+        String unfit = unfit();
+        return unfit != null ? unfit : requireNonNull(current).settle();
+    }
+
+    public void carryOn() {
+        if (current != null) {
+            current.carryOn();
+        }
+    }
+
+    /** In the task in which it has settled. It changes nothing. */
+    public SavedBox save() {
+        return requireNonNull(current).save();
+    }
+
+    /**
+     * In the task in which it was saved: it never beats, writes or gives its word again. Its gate goes on judging the replies to
+     * requests that it has admitted, by {@link #leaseExtended}.
+     */
+    public void retire() {
+        standsBy = true;
+        running.close();
+        follower.stop();
+        requireNonNull(current).retire();
+    }
+
+    /** For a retired box: what the acting agent says of the lease. Any thread may call. */
+    public void leaseExtended(String incarnation, LocalTick until) {
+        Incarnation own = requireNonNull(current);
+        if (own.id().equals(incarnation)) {
+            own.lease().follow(until);
+        }
+    }
+
+    /**
+     * Carries on another agent's incarnation, having {@linkplain #reach reached} its epoch. It acts only through later tasks, which
+     * the caller must keep back until that agent has retired.
+     */
+    public void restore(SavedBox saved) {
+        Member member = roster().named(profile.box());
+        if (follower.damage() != null
+                || roster().epoch() < saved.epoch()
+                || member == null
+                || !member.incarnation().equals(saved.incarnation())) {
+            throw new IllegalStateException(
+                    "the roster that this process has read does not have incarnation " + saved.incarnation());
+        }
+        standsBy = false;
+        complaint = saved.complaint();
+        memory.bindings().clear(); // Or it would read them all again, as after a restart.
+
+        var incarnation = new Incarnation(
+                context,
+                saved.incarnation(),
+                saved.profile().on(profile.version()),
+                saved.vacancy(),
+                follower,
+                warden,
+                shortLease,
+                surroundings,
+                new Agent());
+        current = incarnation;
+        incarnation.restore(saved, member);
+        memory.bindings().putAll(saved.seen());
+        running.context().scheduler().execute(this::start);
+    }
+
+    /** An app that was awake when the box was saved. */
+    public AppTenure restored(int slot, AppId app) {
+        return requireNonNull(requireNonNull(requireNonNull(current).holdings()).get(slot))
+                .restored(app);
+    }
+
     /** Any thread may use it. */
     public Gate gate() {
         return gate;
@@ -135,7 +241,7 @@ public final class Box {
 
     /** Takes a link from an edge whose key has been checked. */
     public LinkListener<ToBox> accept(Link<ToEdge> link) {
-        if (current != null) {
+        if (current != null && !standsBy) {
             return current.accept(link);
         }
         link.close();
@@ -204,6 +310,9 @@ public final class Box {
     }
 
     private void rosterRead() {
+        if (standsBy) {
+            return;
+        }
         String damage = follower.damage();
         memory.rosterRead();
         choices.rosterRead();
@@ -274,8 +383,8 @@ public final class Box {
 
     private void incarnate(NameClaim.Vacancy vacancy) {
         stopClaiming();
-        var incarnation =
-                new Incarnation(context, profile, vacancy, follower, warden, shortLease, surroundings, new Agent());
+        var incarnation = new Incarnation(
+                context, context.uniqueId(), profile, vacancy, follower, warden, shortLease, surroundings, new Agent());
         current = incarnation;
         incarnation.start();
         polling.expectNews();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import lamplighter.protocol.agent.lease.BeatWriter;
@@ -85,9 +86,11 @@ final class Incarnation {
     private Roster known;
     private @Nullable Owner self;
     private volatile @Nullable Holdings holdings;
+    private @Nullable Rest rest;
 
     Incarnation(
             Context outer,
+            String id,
             Profile profile,
             NameClaim.Vacancy vacancy,
             RosterFollower follower,
@@ -103,7 +106,7 @@ final class Incarnation {
         this.surroundings = surroundings;
         apps = surroundings.apps();
         this.agent = agent;
-        id = context.uniqueId();
+        this.id = id;
         known = follower.roster();
 
         beatWriter = new BeatWriter(context, profile.box(), id, vacancy.tag(), new ForBeatWriter());
@@ -185,6 +188,57 @@ final class Incarnation {
         beatWriter.beatSoon();
     }
 
+    /** As {@link Box#settle}, for a member. */
+    @Nullable
+    String settle() {
+        return edgeSessions.standing().untried()
+                ? "the edges have yet to reach it"
+                : requireNonNull(rest).settle();
+    }
+
+    void carryOn() {
+        if (rest != null) {
+            rest.end();
+        }
+    }
+
+    SavedBox save() {
+        NameClaim.Vacancy first = composer.vacancy;
+        // A probation that is over must not begin again.
+        int stated = strikes.isOnProbation() ? strikes.stated() : Math.min(1, strikes.stated());
+        return new SavedBox(
+                id,
+                profile,
+                known.epoch(),
+                new NameClaim.Vacancy(null, first.follows(), null, stated, first.since()),
+                composer.born,
+                beatWriter.save(),
+                lease.save(),
+                vouching.counter(),
+                requireNonNull(holdings).all().stream().map(Holding::saved).toList(),
+                new TreeMap<>(agent.seenBindings()),
+                agent.complaint());
+    }
+
+    /** In place of {@link #start}. */
+    void restore(SavedBox saved, Member member) {
+        composer.born = saved.born();
+        beatWriter.restore(saved.beats());
+        vouching.countFrom(saved.terms());
+        lease.restore(saved.lease());
+        admit(member).restore(saved.holdings());
+        context.scheduler().execute(() -> {
+            follow(follower.roster());
+            beatWriter.beatSoon();
+        });
+    }
+
+    /** As {@link #end}, but its lease and its holdings stand, since another agent carries it on. */
+    void retire() {
+        edgeSessions.dismiss();
+        scope.close();
+    }
+
     boolean isUnreachable() {
         return !edgeSessions.complainants().isEmpty();
     }
@@ -231,18 +285,7 @@ final class Incarnation {
     private void follow(Roster roster) {
         Member member = self == null ? roster.named(profile.box()) : null;
         if (member != null && member.incarnation().equals(id)) {
-            self = member.asOwner();
-            holdings = new Holdings(
-                    context,
-                    agentsThread,
-                    self,
-                    follower,
-                    known,
-                    agent.seenBindings(),
-                    apps,
-                    surroundings.pages(),
-                    surroundings.mover(),
-                    new ForHoldings());
+            admit(member);
             context.report(Event.JOINED, "joined as incarnation %s in epoch %d".formatted(id, member.admitted()));
             reachability.startAfresh();
             edgeSessions.admitted();
@@ -257,6 +300,24 @@ final class Incarnation {
         if (warden.isOn()) {
             edgeSessions.tellAll(); // Edges hear of a new epoch from its writer sooner than from their next poll.
         }
+    }
+
+    private Holdings admit(Member member) {
+        self = member.asOwner();
+        var held = new Holdings(
+                context,
+                agentsThread,
+                self,
+                follower,
+                known,
+                agent.seenBindings(),
+                apps,
+                surroundings.pages(),
+                surroundings.mover(),
+                new ForHoldings());
+        holdings = held;
+        rest = new Rest(context, lease, beatWriter, vouching, held);
+        return held;
     }
 
     private @Nullable String complaint() {

@@ -33,7 +33,7 @@ final class Newcomer {
         this.host = host;
         this.tried = tried;
         Roster roster = host.roster();
-        untried = !roster.members().isEmpty() && !roster.isUnplaced();
+        untried = !roster.members().isEmpty() && !roster.isUnplaced() && host.self() == null;
     }
 
     void start() {

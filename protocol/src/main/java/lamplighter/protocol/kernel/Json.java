@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,7 +14,10 @@ import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The encoding of stored objects and link messages. Unknown fields are skipped, so releases can run side by side.
@@ -61,6 +65,23 @@ public final class Json {
             return MAPPER.writeValueAsBytes(value);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Does the slow work of a first use now. */
+    public static void prepare(Class<?> type) {
+        var _ = MAPPER.readerFor(type);
+        prepareToWrite(MAPPER.constructType(type), new HashSet<>());
+    }
+
+    /** Jackson finds the writer of a field only once it meets a value. */
+    private static void prepareToWrite(JavaType type, Set<JavaType> seen) {
+        if (seen.add(type)) {
+            var _ = MAPPER.writerFor(type);
+            type.getBindings().getTypeParameters().forEach(part -> prepareToWrite(part, seen));
+            Stream.ofNullable(type.getRawClass().getRecordComponents())
+                    .flatMap(Stream::of)
+                    .forEach(field -> prepareToWrite(MAPPER.constructType(field.getGenericType()), seen));
         }
     }
 

@@ -18,18 +18,10 @@ import lamplighter.runner.linux.Priority;
  * The cgroup that an agent makes for all the runs of one guard. Its name is random, so nothing that a twin or a predecessor
  * does can touch them. The agent holds a lock on it, and one that is not locked is left over.
  */
-public final class BoxCgroup implements AutoCloseable {
+public record BoxCgroup(Cgroup cgroup, int lock) implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(BoxCgroup.class.getName());
     private static final Pattern NAME = Pattern.compile("lamplighter-(.+)-[0-9a-f]{16}");
     private static final int MOST_TRIES = 10;
-
-    private final Cgroup cgroup;
-    private final int lock;
-
-    private BoxCgroup(Cgroup cgroup, int lock) {
-        this.cgroup = cgroup;
-        this.lock = lock;
-    }
 
     public static BoxCgroup make(Cgroup parent, String box) throws IOException {
         for (int tries = 0; tries < MOST_TRIES; tries++) {
@@ -94,10 +86,6 @@ public final class BoxCgroup implements AutoCloseable {
                 new BoxCgroup(left, lock.getAsInt()).close();
             }
         }
-    }
-
-    public Cgroup cgroup() {
-        return cgroup;
     }
 
     /** Removes what is empty. */

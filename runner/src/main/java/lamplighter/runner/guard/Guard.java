@@ -4,12 +4,11 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
 
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import lamplighter.node.MessagePipe;
 import lamplighter.node.ProtocolThread;
 import lamplighter.protocol.agent.lease.OwnSeal;
 import lamplighter.protocol.kernel.Context;
@@ -43,7 +42,7 @@ final class Guard {
     private final Context context;
     private final String box;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    private final GuardPipe<ToAgent> agent;
+    private final MessagePipe<ToAgent> agent;
     private final Scheduler runsThread = new ProtocolThread("runs");
     private @Nullable Fence fence;
     private @Nullable Runs runs;
@@ -52,15 +51,12 @@ final class Guard {
     private boolean ending;
 
     /** Made, like all the rest, on the context's thread. */
-    Guard(Context context, String box, InputStream input, OutputStream output) {
+    Guard(Context context, String box, MessagePipe<ToAgent> agent) {
         this.context = context;
         this.box = box;
-        agent = new GuardPipe<>(
-                input,
-                output,
-                ToGuard.class,
-                order -> context.scheduler().execute(() -> obey(order)),
-                () -> context.scheduler().execute(() -> end(incarnation)));
+        this.agent = agent;
+        agent.open(ToGuard.class, order -> context.scheduler().execute(() -> obey(order)));
+        var _ = agent.broken().thenRunAsync(() -> end(incarnation), context.scheduler());
     }
 
     /** Completes once the apps are gone: with false if a seal was due and could not be written. */

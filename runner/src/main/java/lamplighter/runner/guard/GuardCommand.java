@@ -5,14 +5,16 @@ import java.util.concurrent.Callable;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
 import lamplighter.node.LogOptions;
+import lamplighter.node.MessagePipe;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
 import lamplighter.node.Signals;
+import lamplighter.node.upgrade.Installation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The guard's process. It ends with its agent, and no signal short of SIGKILL ends it sooner. */
+/** The guard's process. It talks to its agent on standard input and output, and ends with it, and no signal short of SIGKILL ends it sooner. */
 @Command(name = "guard", hidden = true, description = "Started by `box`: stops its apps when it cannot.")
 public final class GuardCommand implements Callable<Integer> {
     @Option(names = "--name", required = true, description = "The box's name.")
@@ -29,12 +31,13 @@ public final class GuardCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        for (String signal : List.of("TERM", "INT", "HUP")) {
+        for (String signal : List.of("TERM", "INT", "HUP", "USR2")) {
             Signals.handle(signal, () -> {});
         }
         log.install(skew.clock());
+        Installation.keepOwnCode();
         try (var node = new Node(Role.GUARD, name, bucket.config(), skew.clock())) {
-            Guard guard = node.ask(() -> new Guard(node.context(), name, System.in, System.out))
+            Guard guard = node.ask(() -> new Guard(node.context(), name, new MessagePipe<>(0, 1)))
                     .join();
             return guard.finished().join() ? 0 : 1;
         }

@@ -2,10 +2,13 @@ package lamplighter.runner.guard;
 
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import lamplighter.node.MessagePipe;
 import lamplighter.protocol.agent.apps.AppGuard;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -40,6 +46,8 @@ public final class GuardLink implements AppGuard {
 
     private static final String SILENT = "its guard stopped answering";
 
+    private static final Duration TO_EXIT = Duration.ofSeconds(5);
+
     private final List<String> command;
     private final @Nullable RunnerSettings runner;
     private final Scheduler scheduler;
@@ -53,7 +61,13 @@ public final class GuardLink implements AppGuard {
     private boolean pinging;
     private int unansweredPings;
     private boolean wasFrozen;
-    private volatile GuardProcess guard;
+    private boolean isInherited;
+    private Consumer<ToAgent> onGone = _ -> {};
+
+    /** Once the agent has retired: takes the questions that its successor puts to the guard for it. */
+    private @Nullable IntConsumer successor;
+
+    private volatile @Nullable GuardProcess guard;
     private volatile boolean heard;
     private volatile Runnable frozenChanged = () -> {};
 
@@ -61,25 +75,100 @@ public final class GuardLink implements AppGuard {
     private ToGuard.@Nullable Lease lease;
     private boolean lapsed;
 
-    private record Entry(RunListener listener, Queue<Runnable> ifUnharmed) {}
+    /** @param history what the guard has said of its start */
+    private record Entry(RunListener listener, Queue<Runnable> ifUnharmed, List<ToAgent> history) {}
 
-    /** @param runner null for a box whose apps have no processes */
-    public GuardLink(List<String> command, @Nullable RunnerSettings runner, Scheduler scheduler) throws IOException {
+    /** The guard and its runs, as an agent passes them to its successor. It is a stored format. */
+    public record Saved(GuardProcess.Saved process, int lastRun, Map<Integer, SavedRun> runs) {}
+
+    /** @param questions how many the guard has yet to answer */
+    record SavedRun(List<ToAgent> history, int questions) {}
+
+    /**
+     * It has no guard until {@link #startGuard} or {@link #restore}.
+     *
+     * @param runner null for a box whose apps have no processes
+     */
+    public GuardLink(List<String> command, @Nullable RunnerSettings runner, Scheduler scheduler) {
         this.command = command;
         this.runner = runner;
         this.scheduler = scheduler;
         if (runner != null) {
             Orphans.adopt(scheduler);
-            if (runner.cgroup() != null) {
-                BoxCgroup.clearLeftovers(runner.cgroup(), runner.box());
-            }
         }
-        guard = new GuardProcess(command, runner, scheduler, this::received);
-        watch(guard);
+    }
+
+    public GuardLink startGuard() throws IOException {
+        if (runner != null && runner.cgroup() != null) {
+            BoxCgroup.clearLeftovers(runner.cgroup(), runner.box());
+        }
+        guard = new GuardProcess(command, runner, scheduler);
+        watch(guard());
+        return this;
     }
 
     private void watch(GuardProcess watched) {
+        watched.open(this::received);
         var _ = watched.broken().thenRun(() -> scheduler.execute(() -> lose(watched, "its guard died")));
+    }
+
+    private GuardProcess guard() {
+        return requireNonNull(guard);
+    }
+
+    /** The pipe that must be held, and its messages handled, before {@link #save}. Empty while the guard is starting, or lost. */
+    public Optional<MessagePipe<?>> pipe() {
+        return guard().isUp() && !lost.isDone() ? Optional.of(guard().pipe()) : Optional.empty();
+    }
+
+    /** @param descriptors is given each that the result names */
+    public Saved save(IntConsumer descriptors) {
+        var saved = new HashMap<Integer, SavedRun>();
+        runs.forEach((run, entry) -> saved.put(
+                run,
+                new SavedRun(List.copyOf(entry.history()), entry.ifUnharmed().size())));
+        return new Saved(guard().save(descriptors), lastRun, saved);
+    }
+
+    /** It neither reads nor writes the pipe before the scheduler's next task. */
+    public void restore(Saved saved, IntUnaryOperator descriptors) {
+        var inherited = new GuardProcess(saved.process(), descriptors, scheduler);
+        guard = inherited;
+        lastRun = saved.lastRun();
+        isInherited = true;
+        ready.complete(null);
+        scheduler.execute(() -> {
+            watch(inherited);
+            noteFrozen();
+            ping(0);
+            renewIfIdle();
+        });
+    }
+
+    /** The listener hears again how the run started, and not from within. */
+    public void restore(Saved saved, int run, RunListener listener) {
+        SavedRun own = requireNonNull(saved.runs().get(run));
+        runs.put(
+                run,
+                new Entry(
+                        listener, new ArrayDeque<>(Collections.nCopies(own.questions(), () -> {})), new ArrayList<>()));
+        own.history().forEach(this::received);
+    }
+
+    /**
+     * The guard is another agent's now. Call it again for each later one, since questions that its predecessor had not answered are lost.
+     *
+     * @param asks is given the run of each {@link #ifUnharmed}. Answers, and the ends of runs, come through {@link #received}.
+     */
+    public void retire(IntConsumer asks) {
+        guard().pipe().close();
+        successor = asks;
+        runs.forEach((run, entry) -> entry.ifUnharmed().forEach(_ -> asks.accept(run)));
+    }
+
+    /** The listener hears of the end of each run, for the retired agents. */
+    public void whenGone(Consumer<ToAgent> listener) {
+        onGone = listener;
     }
 
     public CompletableFuture<Void> ready() {
@@ -104,7 +193,7 @@ public final class GuardLink implements AppGuard {
     @Override
     public synchronized void leaseExtended(String current, LocalTick until) {
         lease = new ToGuard.Lease(current, until.nanos());
-        guard.send(lease);
+        guard().send(lease);
     }
 
     /** The incarnation is over, whatever its lease had left. */
@@ -118,13 +207,13 @@ public final class GuardLink implements AppGuard {
     @Override
     public synchronized void setLapsed(boolean lapsed) {
         this.lapsed = lapsed;
-        guard.send(new ToGuard.Lapse(lapsed));
+        guard().send(new ToGuard.Lapse(lapsed));
     }
 
     /** Whether it has runs, and has frozen them. That is a moment before the lease ends. */
     @Override
     public boolean isFrozen() {
-        return guard.hasFrozen() && !runs.isEmpty();
+        return guard().hasFrozen() && !runs.isEmpty();
     }
 
     /** The listener is called on the scheduler. */
@@ -167,8 +256,8 @@ public final class GuardLink implements AppGuard {
             scheduler.execute(() -> listener.gone(run, Ending.other("never started")));
             return;
         }
-        runs.put(run, new Entry(listener, new ArrayDeque<>()));
-        guard.send(order);
+        runs.put(run, new Entry(listener, new ArrayDeque<>(), new ArrayList<>()));
+        guard().send(order);
         scheduler.execute(this::noteFrozen);
         if (!pinging) {
             ping(0);
@@ -182,20 +271,20 @@ public final class GuardLink implements AppGuard {
 
     /** Lets a run with a network of its own begin, now that the state API listens there. */
     public void reached(int run) {
-        guard.send(new ToGuard.Reached(run));
+        guard().send(new ToGuard.Reached(run));
     }
 
     /** Its start is over, so it gets its full share of the CPU. */
     public void promote(int run) {
-        guard.send(new ToGuard.Promote(run));
+        guard().send(new ToGuard.Promote(run));
     }
 
     public void stop(int run) {
-        guard.send(new ToGuard.Stop(run));
+        guard().send(new ToGuard.Stop(run));
     }
 
     public void kill(int run) {
-        guard.send(new ToGuard.Kill(run));
+        guard().send(new ToGuard.Kill(run));
     }
 
     /** Calls back unless, after this call, the run is being killed or is seen to be dying. If it is, its end follows. */
@@ -203,30 +292,35 @@ public final class GuardLink implements AppGuard {
         Entry entry = runs.get(run);
         if (entry != null) {
             entry.ifUnharmed().add(then);
-            guard.send(new ToGuard.AskUnharmed(run));
+            if (successor != null) {
+                successor.accept(run);
+            } else {
+                guard().send(new ToGuard.AskUnharmed(run));
+            }
         }
     }
 
     /** Lets the guard go without a seal, and waits a little for it to exit. From any thread but the scheduler's. */
     public void dismiss() throws InterruptedException {
-        guard.send(new ToGuard.Dismiss());
-        guard.awaitExit(Duration.ofSeconds(5));
+        guard().send(new ToGuard.Dismiss());
+        guard().awaitExit(TO_EXIT);
     }
 
-    private void received(ToAgent message) {
+    /** From any thread. */
+    public void received(ToAgent message) {
         heard = true;
         scheduler.execute(() -> {
             switch (message) {
                 case ToAgent.Alive _ -> ready.complete(null);
                 case ToAgent.Thawed _, ToAgent.Frozen _ -> noteFrozen();
                 case ToAgent.HeldBack(int run, boolean isHeld) ->
-                    find(run).ifPresent(entry -> entry.listener().heldBack(run, isHeld));
+                    record(run, message).ifPresent(entry -> entry.listener().heldBack(run, isHeld));
                 case ToAgent.Resolved(int run, String digest) ->
-                    find(run).ifPresent(entry -> entry.listener().resolved(run, digest));
+                    record(run, message).ifPresent(entry -> entry.listener().resolved(run, digest));
                 case ToAgent.Spawned news ->
-                    find(news.run()).ifPresent(entry -> entry.listener().spawned(news.run(), news.members()));
+                    record(news.run(), news).ifPresent(entry -> entry.listener().spawned(news.run(), news.members()));
                 case ToAgent.Started news ->
-                    find(news.run()).ifPresent(entry -> {
+                    record(news.run(), news).ifPresent(entry -> {
                         members.put(news.run(), news.members());
                         entry.listener().started(news.run(), news.address());
                     });
@@ -241,7 +335,13 @@ public final class GuardLink implements AppGuard {
         return Optional.ofNullable(runs.get(run));
     }
 
+    private Optional<Entry> record(int run, ToAgent news) {
+        find(run).ifPresent(entry -> entry.history().add(news));
+        return find(run);
+    }
+
     private void gone(int run, Ending ending) {
+        onGone.accept(new ToAgent.Gone(run, ending));
         members.remove(run);
         Entry entry = runs.remove(run);
         if (entry != null) {
@@ -249,6 +349,26 @@ public final class GuardLink implements AppGuard {
         }
         noteFrozen();
         noteCleanedUp();
+        renewIfIdle();
+    }
+
+    /** Runs are their guard's children, and die with it. So a guard gives way to one of this release only when it has none. */
+    private void renewIfIdle() {
+        if (!isInherited || !runs.isEmpty() || successor != null || lost.isDone() || !leaseRuns()) {
+            return;
+        }
+        GuardProcess last = guard();
+        if (replaceGuard()) {
+            GuardProcess next = guard();
+            last.send(new ToGuard.Dismiss());
+            // They share the folder of images, so the next is set up only when the last is gone.
+            var gone = new CompletableFuture<Void>();
+            var _ = (runner == null ? ready : gone).thenRun(() -> watch(next));
+            var _ = last.broken()
+                    .copy()
+                    .completeOnTimeout(null, TO_EXIT.toMillis(), MILLISECONDS)
+                    .thenRunAsync(() -> last.kill(List.of(), () -> gone.complete(null)), scheduler);
+        }
     }
 
     private void noteCleanedUp() {
@@ -259,19 +379,19 @@ public final class GuardLink implements AppGuard {
 
     private void ping(int unanswered) {
         unansweredPings = unanswered;
-        pinging = !runs.isEmpty() && !lost.isDone();
+        pinging = !runs.isEmpty() && !lost.isDone() && successor == null;
         if (pinging && unanswered >= SILENCE.dividedBy(PING_GAP)) {
             pinging = false;
-            lose(guard, SILENT);
+            lose(guard(), SILENT);
         } else if (pinging) {
             heard = false;
-            guard.send(new ToGuard.Ping());
-            scheduler.after(PING_GAP, () -> ping(heard || !guard.isUp() ? 0 : unanswered + 1));
+            guard().send(new ToGuard.Ping());
+            scheduler.after(PING_GAP, () -> ping(heard || !guard().isUp() ? 0 : unanswered + 1));
         }
     }
 
     private void lose(GuardProcess dead, String why) {
-        if (!dead.equals(guard) || lost.isDone()) {
+        if (!dead.equals(guard) || lost.isDone() || successor != null) {
             return;
         }
         List<Integer> itsRuns = List.copyOf(runs.keySet());
@@ -281,6 +401,12 @@ public final class GuardLink implements AppGuard {
             lost.complete(SILENT);
         } else if (!dead.isOverdue() || !replaceGuard()) {
             lost.complete(why);
+        } else {
+            LOG.log(
+                    WARNING,
+                    "the guard could not freeze the apps as the lease ended, so the kernel killed them and it;"
+                            + " the box was paused or starved. Starting a new guard");
+            watch(guard());
         }
         // Behind the halt that the loss has queued, or a request would get 502 before it is cut off for the next owner.
         List<Members> itsMembers = List.copyOf(members.values());
@@ -294,19 +420,16 @@ public final class GuardLink implements AppGuard {
         return lease != null && scheduler.now().isBefore(new LocalTick(lease.untilNanos()));
     }
 
+    /** The caller is to {@link #watch} the new one. */
     private boolean replaceGuard() {
-        LOG.log(
-                WARNING,
-                "the guard could not freeze the apps as the lease ended, so the kernel killed them and it;"
-                        + " the box was paused or starved. Starting a new guard");
+        isInherited = false;
         try {
-            var next = new GuardProcess(command, runner, scheduler, this::received);
+            var next = new GuardProcess(command, runner, scheduler);
             synchronized (this) {
                 guard = next;
                 next.send(new ToGuard.Lapse(lapsed));
                 next.send(requireNonNull(lease));
             }
-            watch(next);
             return true;
         } catch (IOException e) {
             LOG.log(WARNING, "no new guard could be started: " + e.getMessage());

@@ -1,5 +1,6 @@
 package lamplighter.runner.guard;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
@@ -8,9 +9,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import lamplighter.node.MessagePipe;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.cgroups.BoxCgroup;
+import lamplighter.runner.linux.Linux;
 import lamplighter.runner.linux.Signal;
 import lamplighter.runner.process.Program;
 import lamplighter.runner.run.Members;
@@ -22,37 +27,83 @@ final class GuardProcess {
 
     private final Scheduler scheduler;
     private final @Nullable BoxCgroup cgroup;
-    private final Process process;
-    private final GuardPipe<ToGuard> pipe;
-    private final CompletableFuture<Void> broken = new CompletableFuture<>();
+    private final ProcessHandle process;
+    private final int input;
+    private final int output;
+    private final MessagePipe<ToGuard> pipe;
 
     private volatile @Nullable LocalTick killAt;
     private volatile boolean frozen;
     private volatile boolean isUp;
 
-    /**
-     * Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal.
-     *
-     * @param received is called on the pipe's thread
-     */
-    GuardProcess(List<String> command, @Nullable RunnerSettings runner, Scheduler scheduler, Consumer<ToAgent> received)
-            throws IOException {
+    /** As an agent passes it to its successor. */
+    record Saved(
+            long pid,
+            int input,
+            int output,
+            @Nullable BoxCgroup cgroup,
+            @Nullable LocalTick killAt,
+            boolean frozen) {}
+
+    /** Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal. It does nothing until {@link #open}. */
+    GuardProcess(List<String> command, @Nullable RunnerSettings runner, Scheduler scheduler) throws IOException {
         this.scheduler = scheduler;
         cgroup = runner == null || runner.cgroup() == null ? null : BoxCgroup.make(runner.cgroup(), runner.box());
-        var builder = new ProcessBuilder(new ArrayList<>(command)).redirectError(Redirect.INHERIT);
+        int[] orders = Linux.pipe();
+        int[] news = Linux.pipe();
+        var builder = new ProcessBuilder(new ArrayList<>(command))
+                .redirectInput(new File("/proc/self/fd/" + orders[0]))
+                .redirectOutput(new File("/proc/self/fd/" + news[1]))
+                .redirectError(Redirect.INHERIT);
         builder.command().addFirst("setsid");
         builder.environment().putAll(System.getenv()); // The JVM's copy still has the keys that Secrets has hidden.
-        process = Program.start(builder);
-        pipe = new GuardPipe<>(
-                process.getInputStream(),
-                process.getOutputStream(),
-                ToAgent.class,
-                message -> {
-                    note(message);
-                    received.accept(message);
-                },
-                () -> broken.complete(null));
+        try {
+            process = Program.start(builder).toHandle();
+        } finally {
+            Linux.close(orders[0]);
+            Linux.close(news[1]);
+        }
+        input = news[0];
+        output = orders[1];
+        pipe = new MessagePipe<>(input, output);
         pipe.send(new ToGuard.Setup(runner, cgroup == null ? null : cgroup.cgroup()));
+    }
+
+    GuardProcess(Saved saved, IntUnaryOperator descriptors, Scheduler scheduler) {
+        this.scheduler = scheduler;
+        cgroup = saved.cgroup() == null
+                ? null
+                : new BoxCgroup(
+                        saved.cgroup().cgroup(),
+                        descriptors.applyAsInt(saved.cgroup().lock()));
+        process = ProcessHandle.of(saved.pid()).orElseThrow(() -> new IllegalStateException("the guard has died"));
+        input = descriptors.applyAsInt(saved.input());
+        output = descriptors.applyAsInt(saved.output());
+        pipe = new MessagePipe<>(input, output);
+        killAt = saved.killAt();
+        frozen = saved.frozen();
+        isUp = true;
+    }
+
+    Saved save(IntConsumer descriptors) {
+        descriptors.accept(input);
+        descriptors.accept(output);
+        if (cgroup != null) {
+            descriptors.accept(cgroup.lock());
+        }
+        return new Saved(process.pid(), input, output, cgroup, killAt, frozen);
+    }
+
+    /** @param received is called on the pipe's thread */
+    void open(Consumer<ToAgent> received) {
+        pipe.open(ToAgent.class, message -> {
+            note(message);
+            received.accept(message);
+        });
+    }
+
+    MessagePipe<ToGuard> pipe() {
+        return pipe;
     }
 
     private void note(ToAgent message) {
@@ -72,7 +123,7 @@ final class GuardProcess {
     }
 
     CompletableFuture<Void> broken() {
-        return broken;
+        return pipe.broken();
     }
 
     boolean isUp() {
@@ -91,12 +142,15 @@ final class GuardProcess {
     }
 
     void awaitExit(Duration patience) throws InterruptedException {
-        process.waitFor(patience);
+        LocalTick deadline = scheduler.now().plus(patience);
+        while (process.isAlive() && scheduler.now().isBefore(deadline)) {
+            Thread.sleep(DEATH_POLL);
+        }
     }
 
     /** Kills it and its runs, and calls back once they are gone. It polls, since there may be no room for a thread that waits. */
     void kill(Collection<Members> runs, Runnable done) {
-        process.toHandle().destroyForcibly();
+        process.destroyForcibly();
         // Until it is dead, it could still start a run. A stalled disk can put that off, so the runs do not wait for
         // it.
         boolean wasAlive = process.isAlive();
@@ -107,6 +161,7 @@ final class GuardProcess {
         if (cgroup != null) {
             cgroup.close();
         }
+        pipe.close();
         done.run();
     }
 

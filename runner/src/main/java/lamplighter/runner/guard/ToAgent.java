@@ -4,9 +4,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.Members;
 
-/** What a guard tells its agent. */
+/** What a guard tells its agent. As {@link ToGuard}, it is a stored format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
-sealed interface ToAgent {
+public sealed interface ToAgent {
     /** Answers a ping, and the set-up. */
     record Alive() implements ToAgent {}
 

@@ -5,7 +5,7 @@ import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.run.Run;
 import org.jspecify.annotations.Nullable;
 
-/** What an agent tells its guard. Both always come from one release, so this is not a stored format. */
+/** What an agent tells its guard. A guard with runs outlasts upgrades of its agent, so this is a stored format, with the names of its classes. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
 public sealed interface ToGuard {
     /** The first message. A box with the demo app has no runner. The cgroup is for this guard's runs alone. */

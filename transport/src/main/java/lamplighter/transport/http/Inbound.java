@@ -190,7 +190,7 @@ final class Inbound extends Connection {
             }
         } else if (loop.isOnBox() && (isDraining() || idle > limits.idle().toNanos())) {
             turnAway(Answers.CLOSING);
-        } else if (idle > (isDraining() ? DRAINING_IDLE : limits.idle()).toNanos()) {
+        } else if (idle > (loop.isDraining() || !takesRequests ? DRAINING_IDLE : limits.idle()).toNanos()) {
             closeGently();
         }
     }
@@ -283,7 +283,7 @@ final class Inbound extends Connection {
     }
 
     boolean isDraining() {
-        return loop.isDraining() || !takesRequests;
+        return !loop.keepsConnections() || !takesRequests;
     }
 
     @Override

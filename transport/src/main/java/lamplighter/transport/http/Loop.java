@@ -49,6 +49,7 @@ final class Loop {
     private final Queue<Upstream> abandoned = new ConcurrentLinkedQueue<>();
     private final Queue<Upstream> recalled = new ConcurrentLinkedQueue<>();
     private boolean draining;
+    private boolean retired;
 
     Loop(EventLoop eventLoop, Limits limits, Descriptors descriptors, Handler handler, @Nullable MutualTls toBoxes) {
         this.eventLoop = eventLoop;
@@ -142,6 +143,13 @@ final class Loop {
         return drained;
     }
 
+    void retire() {
+        eventLoop.execute(() -> {
+            retired = true;
+            sweep();
+        });
+    }
+
     void close() {
         sweeper.cancel(false);
         eventLoop.execute(() -> {
@@ -173,6 +181,10 @@ final class Loop {
 
     boolean isDraining() {
         return draining;
+    }
+
+    boolean keepsConnections() {
+        return !draining && !retired;
     }
 
     /** The incoming connections that requests occupy. */

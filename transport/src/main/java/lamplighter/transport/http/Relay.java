@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
-import lamplighter.node.HostPort;
 import lamplighter.node.Listening;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.net.Sockets;
@@ -86,11 +85,10 @@ public final class Relay implements AutoCloseable {
         var backlog = new AcceptBacklog();
         var server = new ServerBootstrap()
                 .group(acceptor, group)
-                .channelFactory(EventLoops.listeners())
                 .handler(backlog)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES));
-        var port = Listening.open(server, address, HostPort.of(address).toString(), channel -> {
+        var port = Listening.open(server, address, "--listen", channel -> {
             backlog.taken(channel);
             descriptors.accepted(channel);
             loopOf(channel).acquirer().makeRoom(0);
@@ -156,6 +154,11 @@ public final class Relay implements AutoCloseable {
     public CompletableFuture<Void> drain() {
         stopListening();
         return CompletableFuture.allOf(loops.values().stream().map(Loop::drain).toArray(CompletableFuture[]::new));
+    }
+
+    /** Another process has the port now. Connections close after their next reply, and WebSockets last as long as they like. */
+    public void retire() {
+        loops.values().forEach(Loop::retire);
     }
 
     /** Stops listening, and cuts every HTTP connection off. */

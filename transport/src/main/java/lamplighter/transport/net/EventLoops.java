@@ -4,15 +4,11 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import lamplighter.node.Listening;
 
 /** The threads that carry traffic, apart from the protocol thread so that load costs no beat. Epoll where it loads. */
 public final class EventLoops {
@@ -20,17 +16,10 @@ public final class EventLoops {
 
     /** Daemon threads. */
     public static EventLoopGroup create(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(
-                threads,
-                new DefaultThreadFactory(name, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), Listening.transport());
     }
 
     public static ChannelFactory<SocketChannel> sockets() {
         return Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
-    }
-
-    public static ChannelFactory<ServerSocketChannel> listeners() {
-        return Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
     }
 }

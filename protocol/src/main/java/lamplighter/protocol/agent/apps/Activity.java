@@ -48,6 +48,18 @@ final class Activity {
         this.clock = clock;
     }
 
+    SavedApp.Times save() {
+        return new SavedApp.Times(readyAt, startTook.toMillis(), usedAt, workedAt, awakeUntil);
+    }
+
+    void restore(SavedApp.Times saved) {
+        readyAt = saved.readyAt();
+        startTook = Duration.ofMillis(saved.startMillis());
+        usedAt = saved.usedAt();
+        workedAt = saved.workedAt();
+        awakeUntil = saved.awakeUntil();
+    }
+
     void began(Duration took) {
         readyAt = clock.now();
         startTook = took;

@@ -329,6 +329,53 @@ final class App {
         return true;
     }
 
+    /** Only while it is awake. */
+    SavedApp save(CarriedRequests carried) {
+        WatchedRun current = requireNonNull(run);
+        return new SavedApp(
+                tenure.tenure().slot(),
+                tenure.app().id(),
+                current.definition(),
+                versions.settled(),
+                current.firstGeneration(),
+                current.launchedAt,
+                current.isEnding(),
+                current.activity.save(),
+                (int) Math.round(perMinute()),
+                uses(),
+                current.toCarry().stream().map(carried::add).toList());
+    }
+
+    /** Takes over the run that an earlier agent had. */
+    WatchedRun restore(SavedApp saved) {
+        versions.wasRead(saved.settled());
+        habits = box.habitsOf(saved.settled());
+        footprint.expect(saved.perMinute(), saved.cost(), traffic.now());
+        var inherited = new WatchedRun(this, host, tenure, saved);
+        if (!inherited.launch(box.habitsOf(saved.running()))) {
+            throw new IllegalStateException("the run of app " + tenure.app().name() + " was not handed over");
+        }
+        run = inherited;
+        host.starts().inherit(this, saved.running());
+        setAwake(true);
+        if (saved.ending()) {
+            inherited.stop();
+        } else if (inherited.activity.hasBegun()) {
+            tenure.served(saved.running());
+        }
+        return inherited;
+    }
+
+    /** Another agent looks after its run from now on. Returns the requests that stay. */
+    List<AppRequest> retire() {
+        host.starts().gone(this);
+        if (run == null) {
+            return List.of();
+        }
+        run.answering();
+        return run.toCarry();
+    }
+
     /** Repeated while that lasts. */
     void foundNoRoom(String why) {
         if (health.foundNoRoom(why)) {
@@ -413,6 +460,9 @@ final class App {
     void gone(String why, @Nullable String fault, boolean asPlanned) {
         WatchedRun last = requireNonNull(run);
         run = null;
+        if (box.retired) {
+            return;
+        }
         if (!asPlanned) {
             unasked.failed(last.launchedAt, traffic.now(), last.activity.hasBegun());
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -26,7 +27,7 @@ public abstract class AppRequest {
     record Endpoint(AppTenure app, String kind) {}
 
     /** What the app has begun to answer with. */
-    protected enum ReplyKind {
+    public enum ReplyKind {
         NONE,
         PLAIN,
         /** An event stream that a browser opens again by itself. */
@@ -51,6 +52,7 @@ public abstract class AppRequest {
     private @Nullable LocalTick closeBy;
     private int dialsRefused;
     private ReplyKind reply = ReplyKind.NONE;
+    private Consumer<ReplyKind> replying = _ -> {};
 
     protected AppRequest(Gate gate, AppTenure tenure, Route route) {
         this.gate = gate;
@@ -128,6 +130,7 @@ public abstract class AppRequest {
 
     protected final void noteReply(ReplyKind kind) {
         reply = kind;
+        replying.accept(kind);
         noteLife();
     }
 
@@ -181,6 +184,14 @@ public abstract class AppRequest {
 
     final void whenEnded(Runnable action) {
         endings.add(action);
+    }
+
+    final void whenReplying(Consumer<ReplyKind> action) {
+        replying = action;
+    }
+
+    final SavedApp.Request save(long carrier, int number) {
+        return new SavedApp.Request(carrier, number, route, kind(), since, reply);
     }
 
     final void handToApp(LocalTick now) {

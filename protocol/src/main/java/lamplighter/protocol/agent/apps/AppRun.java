@@ -36,6 +36,14 @@ public interface AppRun {
     /** Its app lets the box keep a connection for the next request. */
     default void reuseConnections() {}
 
+    /**
+     * Whether it is part of the agent. An upgrade then gives the requests that it has not answered back to their edges, so it
+     * must have no effect but its commits.
+     */
+    default boolean isInsideAgent() {
+        return false;
+    }
+
     /** Asks it to end. It may still commit. */
     void stop();
 
@@ -45,7 +53,7 @@ public interface AppRun {
     /** Starts runs of one kind. */
     @FunctionalInterface
     interface Starter {
-        /** Null if the box has no room for another. */
+        /** Null if the box has no room for another. After an upgrade, the first for each app that was awake is the run that it has. */
         @Nullable
         AppRun start(RunTenure tenure, Listener listener);
 

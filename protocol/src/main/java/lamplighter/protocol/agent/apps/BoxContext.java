@@ -23,6 +23,9 @@ final class BoxContext {
     /** While the lease has lapsed, nothing starts. */
     boolean lapsed;
 
+    /** Nor does anything once the agent has handed the apps to another. */
+    boolean retired;
+
     /** After a pause, a start that was queued can have its turn before anything has noticed the lapse. */
     volatile @Nullable LocalTick leaseEnd;
 
@@ -37,7 +40,7 @@ final class BoxContext {
 
     boolean leaseRuns() {
         LocalTick end = leaseEnd;
-        return !lapsed && (end == null || host.traffic().now().isBefore(end));
+        return !lapsed && !retired && (end == null || host.traffic().now().isBefore(end));
     }
 
     Footprint footprintOf(AppRef app) {

@@ -95,7 +95,8 @@ final class Footprint {
             return;
         }
         RunUsage usage = run.usage();
-        if (usage.cpu().isPositive()) {
+        // An inherited run has used CPU for longer than this has watched.
+        if (usage.cpu().isPositive() && (last.cpu().isPositive() || !readyAt.equals(LocalTick.LONG_AGO))) {
             double lately = Math.max(0, Spans.seconds(usage.cpu().minus(last.cpu()))) / Spans.seconds(gap);
             double weight = Math.min(1, Spans.seconds(gap) / Spans.seconds(Spans.min(CPU_SPAN, now.since(readyAt))));
             cores = cores == null ? lately : cores + weight * (lately - cores);

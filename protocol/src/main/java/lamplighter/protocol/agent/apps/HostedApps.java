@@ -5,11 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.Tenure;
@@ -97,6 +100,32 @@ public final class HostedApps implements Apps {
         traffic.execute(() -> confirm(killEverything(), () -> {}));
     }
 
+    /** Whether they can be {@linkplain #save saved}. This and the next three are for the traffic thread. */
+    public boolean areAtRest() {
+        Preparer preparer = host.preparer();
+        return preparer == null || preparer.isIdle();
+    }
+
+    /** For another agent on this machine, while the box is at rest. It changes nothing here. */
+    public List<SavedApp> save(CarriedRequests carried) {
+        return new TreeMap<>(appsBySlot)
+                .values().stream().flatMap(slot -> slot.save(carried)).toList();
+    }
+
+    /** @param carriers by their processes */
+    public void restore(Gate gate, AppTenure app, SavedApp saved, LongFunction<Carrier> carriers) {
+        slotApps(app.tenure())
+                .restore(
+                        app, saved, request -> carriers.apply(request.carrier()).standIn(gate, app, request));
+    }
+
+    /** What was saved is another agent's now. No task may have run in between. */
+    public void passOn() {
+        halted = true;
+        box.retired = true;
+        appsBySlot.values().forEach(SlotApps::passOn);
+    }
+
     private SlotApps slotApps(Tenure tenure) {
         SlotApps slotApps = appsBySlot.computeIfAbsent(tenure.slot(), _ -> new SlotApps(tenure, box));
         if (!slotApps.tenure().equals(tenure)) {
@@ -122,6 +151,9 @@ public final class HostedApps implements Apps {
     }
 
     private void survey() {
+        if (box.retired) {
+            return;
+        }
         var all = new ArrayList<AppLoad>();
         var asleep = new ArrayList<AppLoad>();
         appsBySlot.values().forEach(slotApps -> slotApps.survey(all::add, asleep::add));

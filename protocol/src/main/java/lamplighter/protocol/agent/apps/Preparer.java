@@ -92,6 +92,10 @@ public final class Preparer {
         runQueued();
     }
 
+    boolean isIdle() {
+        return running.isEmpty();
+    }
+
     boolean isPreparing(AppRef app) {
         return running.containsKey(app);
     }

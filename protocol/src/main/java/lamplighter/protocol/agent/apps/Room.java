@@ -131,6 +131,11 @@ final class Room {
         }
     }
 
+    void inherit(App app) {
+        awake.add(app);
+        lookLater();
+    }
+
     void gone(App app) {
         if (isBounded()) {
             long freed = sizeOf(app);

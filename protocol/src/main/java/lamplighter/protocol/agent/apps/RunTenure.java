@@ -35,11 +35,15 @@ public final class RunTenure {
     }
 
     RunTenure(AppTenure tenure, AppTenure.State.Known state, Signs signs) {
+        this(tenure, tenure.generation(), state.definition(), signs);
+        known = state;
+    }
+
+    RunTenure(AppTenure tenure, long firstGeneration, Definition definition, Signs signs) {
         this.signs = signs;
         this.tenure = tenure;
-        firstGeneration = tenure.generation();
-        definition = state.definition();
-        known = state;
+        this.firstGeneration = firstGeneration;
+        this.definition = definition;
     }
 
     public AppRef app() {

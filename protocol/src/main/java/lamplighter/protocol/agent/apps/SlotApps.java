@@ -2,6 +2,7 @@ package lamplighter.protocol.agent.apps;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,7 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -70,17 +73,7 @@ final class SlotApps {
 
     /** @param mustWait what {@link #isHeld} said of it */
     void serve(AppRequest request, boolean mustWait) {
-        AppUsage usage = usageOf(request.tenure());
-        usage.add(request);
-        request.enter(usage.app, box.replies);
-        request.whenEnded(() -> {
-            usage.remove(request);
-            waits.forEach(wait -> wait.noteEnded(request));
-            if (leaving && usage.requests.isEmpty()) {
-                usage.app.stop();
-                review();
-            }
-        });
+        AppUsage usage = enter(request);
         if (!mustWait) {
             usage.app.serve(request);
         } else {
@@ -92,6 +85,41 @@ final class SlotApps {
             });
             request.whenEnded(() -> held.remove(request));
         }
+    }
+
+    private AppUsage enter(AppRequest request) {
+        AppUsage usage = usageOf(request.tenure());
+        usage.add(request);
+        request.enter(usage.app, box.replies);
+        request.whenEnded(() -> {
+            usage.remove(request);
+            waits.forEach(wait -> wait.noteEnded(request));
+            if (leaving && usage.requests.isEmpty()) {
+                usage.app.stop();
+                review();
+            }
+        });
+        return usage;
+    }
+
+    Stream<SavedApp> save(CarriedRequests carried) {
+        return apps.values().stream().filter(usage -> usage.app.isAwake()).map(usage -> usage.app.save(carried));
+    }
+
+    void restore(AppTenure app, SavedApp saved, Function<SavedApp.Request, AppRequest> standIns) {
+        WatchedRun run = usageOf(app).app.restore(saved);
+        for (SavedApp.Request carried : saved.requests()) {
+            AppRequest request = standIns.apply(carried);
+            enter(request);
+            run.inherit(request, carried.since());
+        }
+    }
+
+    /** The agent has handed over. What no app has seen goes back to its edge, and from there to the next agent. */
+    void passOn() {
+        Set<AppRequest> staying = new HashSet<>();
+        apps.values().forEach(usage -> staying.addAll(usage.app.retire()));
+        requests(request -> !staying.contains(request)).forEach(request -> request.turnAway(Refusal.MOVING));
     }
 
     /**

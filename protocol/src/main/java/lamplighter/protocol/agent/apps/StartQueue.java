@@ -80,6 +80,11 @@ public final class StartQueue {
         hasImageOf(definition);
     }
 
+    void inherit(App app, Definition definition) {
+        room.inherit(app);
+        hasImageOf(definition);
+    }
+
     void gone(App app) {
         room.gone(app);
         queued.replaceAll((_, _) -> LocalTick.LONG_AGO);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -59,6 +60,17 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         tenure = new RunTenure(ofApp, state, this);
     }
 
+    /** One that an earlier agent launched. */
+    WatchedRun(App app, AppHost host, AppTenure ofApp, SavedApp saved) {
+        this.app = app;
+        this.host = host;
+        traffic = host.traffic();
+        activity = new Activity(traffic);
+        activity.restore(saved.times());
+        launchedAt = saved.launchedAt();
+        tenure = new RunTenure(ofApp, saved.firstGeneration(), saved.running(), this);
+    }
+
     /** False if the box has no place for another run. */
     boolean launch(Habits habits) {
         run = host.starter().start(tenure, this);
@@ -68,7 +80,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         if (habits.keepAlive()) {
             run.reuseConnections();
         }
-        start = new Start(run, host, () -> notReady(host.startTimeout()));
+        start = activity.hasBegun() ? null : new Start(run, host, () -> notReady(host.startTimeout()));
         check = habits.readyPath() == null ? null : new ReadyCheck(run, habits.readyPath(), traffic);
         hangs = new HangDetector(run, host.hangTimeout(), traffic, this::hung);
         awaitReady();
@@ -89,6 +101,23 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         request.handToApp(traffic.now());
         hangs().asked(request);
         run().serve(request);
+    }
+
+    /** A request that it was given by an earlier agent. */
+    void inherit(AppRequest request, LocalTick since) {
+        forwarded.add(request);
+        request.handToApp(since);
+    }
+
+    /** The requests that cannot be given back to their edges in an upgrade. */
+    List<AppRequest> toCarry() {
+        return forwarded.stream()
+                .filter(request -> request.hasReply() || !run().isInsideAgent())
+                .toList();
+    }
+
+    long firstGeneration() {
+        return tenure.firstGeneration();
     }
 
     /** The app has not seen the request. */
@@ -182,7 +211,12 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     @Override
     public void started() {
-        requireNonNull(listenWait).poll();
+        if (!activity.hasBegun()) {
+            requireNonNull(listenWait).poll();
+        } else if (state == State.WAKING) { // It is inherited, and may be too busy to pass a check.
+            run().startIsOver();
+            ready();
+        }
     }
 
     @Override

@@ -101,6 +101,36 @@ public final class BeatWriter {
         born = context.now();
     }
 
+    /** As an agent passes it to its successor, while it {@link #isAtRest}. */
+    public record Saved(
+            ETag tag, long sequence, long acknowledged, long lastCreate, LocalTick sent, long leaseMillis) {}
+
+    /** Whether no beat is unsettled. */
+    public boolean isAtRest() {
+        return roundBegan == null && !suspended;
+    }
+
+    public Saved save() {
+        return new Saved(
+                Objects.requireNonNull(tag),
+                sequence,
+                acknowledgedSequence,
+                lastCreate,
+                acknowledged.sent(),
+                acknowledged.lease().toMillis());
+    }
+
+    /** Before its first beat. */
+    public void restore(Saved saved) {
+        tag = saved.tag();
+        sequence = saved.sequence();
+        sequenceAtLastLanding = sequence;
+        acknowledgedSequence = saved.acknowledged();
+        lastCreate = saved.lastCreate();
+        acknowledged = new Terms(saved.sent(), Duration.ofMillis(saved.leaseMillis()));
+        lastLanded = saved.sent();
+    }
+
     /** Beats as soon as it can, because the beat has something new to say. */
     public void beatSoon() {
         firstWithNews = sequence + 1;

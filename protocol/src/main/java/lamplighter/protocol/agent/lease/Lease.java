@@ -102,6 +102,23 @@ public final class Lease {
         serveUntil(runsUntil.orLater(rideAllows.minus(STOP_MARGIN)));
     }
 
+    /** As an agent passes it to its successor, while it runs on beats. */
+    public record Saved(LocalTick until, LocalTick runsUntil) {}
+
+    public Saved save() {
+        return new Saved(until, runsUntil);
+    }
+
+    public void restore(Saved saved) {
+        runsUntil = saved.runsUntil();
+        serveUntil(saved.until());
+    }
+
+    /** For an agent that has handed over: its successor has extended the lease. Any thread may call. */
+    public void follow(LocalTick extended) {
+        until = extended;
+    }
+
     /** For good. */
     public void end() {
         until = LocalTick.LONG_AGO;

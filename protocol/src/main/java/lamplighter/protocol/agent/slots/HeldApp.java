@@ -41,6 +41,18 @@ final class HeldApp implements AppTenure {
         this.app = app;
     }
 
+    record Saved(AppRef app, long generation, @Nullable Route latest) {}
+
+    HeldApp(OwnershipContext ownership, Holding holding, Saved saved) {
+        this(ownership, holding, saved.app());
+        latest = saved.latest();
+        raiseTo(saved.generation());
+    }
+
+    Saved saved() {
+        return new Saved(app, generation(), latest);
+    }
+
     @Override
     public AppRef app() {
         return app;

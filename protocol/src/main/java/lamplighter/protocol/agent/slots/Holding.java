@@ -1,8 +1,12 @@
 package lamplighter.protocol.agent.slots;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -106,6 +110,47 @@ public final class Holding implements Tenure {
         unaskedWakes = new UnaskedWakes(ownership, this);
         owesFold = binding.state().needsFolding();
         handover = new Handover(ownership, this, this::retire);
+    }
+
+    /** As an agent passes it to its successor, while it {@link #isAtRest}. */
+    public record Saved(
+            Binding binding,
+            ETag tag,
+            long readUnderEpoch,
+            boolean mayWake,
+            boolean toldToLook,
+            List<HeldApp.Saved> apps) {}
+
+    Holding(OwnershipContext ownership, Saved saved) {
+        this(ownership, saved.binding(), saved.tag(), saved.readUnderEpoch());
+        mayWake = saved.mayWake();
+        toldToLook = saved.toldToLook();
+        saved.apps().forEach(app -> apps.put(app.app().id(), new HeldApp(ownership, this, app)));
+    }
+
+    public Saved saved() {
+        return new Saved(
+                binding,
+                tag,
+                readUnderEpoch,
+                mayWake,
+                toldToLook,
+                new TreeMap<>(apps).values().stream().map(HeldApp::saved).toList());
+    }
+
+    /** One that was in {@link #saved}. */
+    public AppTenure restored(AppId app) {
+        return requireNonNull(apps.get(app));
+    }
+
+    /** Whether it serves, and has no order to carry out. */
+    boolean isSteady() {
+        return isOpen() && binding.orders().isEmpty();
+    }
+
+    /** Whether it has no call under way, either. Commits may wait for their turn. */
+    boolean isAtRest() {
+        return isSteady() && (!calling || awaitedTurn != null);
     }
 
     @Override

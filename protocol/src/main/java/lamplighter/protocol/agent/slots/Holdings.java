@@ -82,6 +82,7 @@ public final class Holdings {
     private final Set<Integer> awaitingRetry = new HashSet<>();
     private Roster reconciled;
     private boolean emptying;
+    private boolean holdsWrites;
     private boolean wasStuck;
     private boolean claimHangs;
 
@@ -108,7 +109,7 @@ public final class Holdings {
         this.host = host;
         reconciled = known;
         expected = new ExpectedRoster(follower::roster);
-        budget = new Budget(context, () -> follower.roster().timings(), host::leaseRunning);
+        budget = new Budget(context, () -> follower.roster().timings(), () -> host.leaseRunning() && !holdsWrites);
         openSlots = new OpenSlots(context, held::containsKey, this::claimIfOpen);
         reads = new SlotReads(context, follower, seen);
         pages = new StatePages(budget.as(Priority.COMMIT), agentsThread, pageCache);
@@ -269,6 +270,40 @@ public final class Holdings {
             requests += roster.member(move.from()) == null ? 0 : 1;
         }
         return requests;
+    }
+
+    /** While so, no commit, claim or handover begins. */
+    public void holdWrites(boolean holds) {
+        if (holdsWrites && !holds) {
+            budget.wake();
+        }
+        holdsWrites = holds;
+    }
+
+    /** Whether no slot is changing hands or has an order, and the stored roster says all that the box has acted on. */
+    public boolean isSteady() {
+        return expected.get().equals(follower.roster())
+                && held.values().stream().allMatch(Holding::isSteady);
+    }
+
+    /** Whether no call is under way for any slot. */
+    public boolean isAtRest() {
+        return held.values().stream().allMatch(Holding::isAtRest)
+                && claims.values().stream().noneMatch(claim -> claim.isCallingFor(Duration.ZERO))
+                && !reads.hasFoundRollback();
+    }
+
+    /** Takes over what an earlier agent held. It calls the bucket only from a later task. */
+    public void restore(List<Holding.Saved> saved) {
+        saved.forEach(holding -> held.put(holding.binding().slot(), new Holding(ownership, holding)));
+        context.scheduler().execute(() -> {
+            held.values().forEach(pageUpkeep::claimed);
+            Roster roster = follower.roster();
+            IntStream.range(0, roster.slots())
+                    .filter(slot ->
+                            roster.heirNumber(slot) == self.number() || roster.standbyNumber(slot) == self.number())
+                    .forEach(slot -> claimIfDue(slot, Claim::queue));
+        });
     }
 
     /** The lease runs again. */

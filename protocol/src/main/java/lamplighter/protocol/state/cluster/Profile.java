@@ -12,7 +12,7 @@ import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.app.Resources;
 
 /**
- * What a box says of itself, unchanged for as long as its agent runs.
+ * What a box says of itself, unchanged for as long as its incarnation lasts, but for the release.
  *
  * @param address where edges reach it, as {@code host:port}
  * @param key the fingerprint of its TLS key
@@ -48,6 +48,10 @@ public record Profile(
     /** A box with no labels, whose size is not known. */
     public Profile(String box, String pool, String address, String key, double weight, String version) {
         this(box, pool, address, key, weight, version, new TreeMap<>(), Resources.NONE);
+    }
+
+    public Profile on(String release) {
+        return new Profile(box, pool, address, key, weight, release, labels, capacity);
     }
 
     public boolean meets(Constraint constraint) {

@@ -1,0 +1,191 @@
+package lamplighter.e2e.apps;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import lamplighter.e2e.Installed;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** SIGUSR2 to real boxes and edges. */
+@Timeout(300)
+class UpgradeIT {
+    private static final String APP = "committer.test";
+    private static final int CLOSE_FRAME = 0x88;
+
+    @TempDir
+    private Path dir;
+
+    private Cluster cluster;
+    private Probe probe;
+    private Daemon edge;
+
+    @BeforeEach
+    void start() throws IOException {
+        probe = new Probe(dir);
+        cluster = Cluster.start(dir);
+        cluster.ok("cluster", "set", "lease=4s", "rebalance=off");
+        cluster.ok("hosts", "add", APP);
+        edge = cluster.edge("e");
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void appsStreamsAndCommitsOutlastRepeatedUpgrades() throws Exception {
+        Daemon box = cluster.box("a", probe.boxFlags());
+        JsonNode pid = edge.served(APP).path("pid");
+        try (var socket = Client.webSocket(edge, APP);
+                var events = Client.events(edge, APP)) {
+            underLoad(
+                    () -> assertThat(edge.request("POST", APP, "/").statusCode())
+                            .isEqualTo(200),
+                    () -> {
+                        for (int round = 0; round < 3; round++) {
+                            Installed.upgrade(box);
+                            Installed.upgrade(edge);
+                        }
+                        // Only the first has connections left. The edges linger for longer than the lease that the
+                        // first box last had.
+                        Probe.awaitGone(Installed.successors(box).subList(0, 2));
+                        Probe.awaitGone(Installed.successors(edge).subList(0, 2));
+                    });
+
+            assertThat(socket.echo("still there")).isEqualTo("still there");
+            events.in.skipNBytes(events.in.available());
+            events.readThrough("data: " + pid);
+            assertThat(probe.moments(APP, "start")).hasSize(1);
+            assertThat(probe.moments(APP))
+                    .extracting(Probe.Moment::role)
+                    .containsOnly("start", "app", "daemon", "commit-204");
+
+            cluster.box("b", probe.boxFlags());
+            cluster.awaitSettled(2);
+            cluster.ok("drain", "a");
+            assertThat(socket.in.read()).isEqualTo(CLOSE_FRAME);
+            events.awaitClosed();
+        }
+        edge.served(APP, answer -> !answer.path("pid").equals(pid));
+        probe.assertNeverRanTwiceAtOnce(APP);
+
+        for (Daemon node : List.of(box, edge)) {
+            awaitShell(node);
+            ProcessHandle last = Installed.upgrade(node);
+            assertThat(node.terminate()).isZero();
+            Probe.awaitGone(List.of(last.pid()));
+        }
+    }
+
+    @Test
+    void retiredProcessesStreamsEndWithTheLease() throws IOException {
+        Daemon box = cluster.box("a", probe.boxFlags());
+        edge.served(APP);
+        try (var socket = Client.webSocket(edge, APP)) {
+            Installed.upgrade(box);
+            cluster.store().signal("STOP");
+            socket.awaitClosed();
+        }
+        await().atMost(Cluster.PATIENCE).until(() -> box.log().contains("the lease lapsed"));
+
+        box.signal("USR2");
+        await().atMost(Cluster.PATIENCE).until(() -> box.log().contains("carries on: the bucket is away"));
+    }
+
+    @Test
+    void halfSentCommitIsFinishedByTheNextProcess() throws IOException {
+        Daemon box = cluster.box("a", probe.boxFlags());
+        cluster.ok("hosts", "add", "quiet.test");
+        JsonNode variables = edge.served("quiet.test").path("env");
+        URI url = URI.create(variables.path("LAMPLIGHTER_STATE_URL").asText());
+        try (var api = new Socket(url.getHost(), url.getPort())) {
+            api.getOutputStream()
+                    .write("PUT /v1/state HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 10\r\n\r\nfirst"
+                            .formatted(variables.path("LAMPLIGHTER_STATE_TOKEN").asText())
+                            .getBytes(UTF_8));
+            Installed.upgrade(box);
+            Installed.upgrade(box);
+            api.getOutputStream().write(" half".getBytes(UTF_8));
+
+            assertThat(api.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 204");
+        }
+        assertThat(edge.request("GET", "quiet.test", "/state").body()).isEqualTo("first half");
+    }
+
+    @Test
+    void demoAppCountsEachPostOnceUnderWitnesses() throws Exception {
+        cluster.ok("cluster", "set", "witness=on");
+        Daemon box = cluster.box("a");
+        var count = new AtomicLong(edge.served(APP).path("count").asLong());
+        ProcessHandle firstGuard = box.process().children().findFirst().orElseThrow();
+
+        underLoad(
+                () -> assertThat(edge.request("POST", APP, "/").body())
+                        .contains("\"count\":" + count.incrementAndGet() + "}"),
+                () -> Stream.of(box, edge, box).forEach(Installed::upgrade));
+
+        assertThat(box.log()).containsOnlyOnce("joined as incarnation").containsOnlyOnce("claimed slot");
+        Probe.awaitGone(List.of(firstGuard.pid()));
+        box.kill();
+        await().atMost(Cluster.PATIENCE)
+                .until(() -> box.log().contains("its agent died, and its guard stopped the apps"));
+    }
+
+    @Test
+    void brokenReleaseChangesNothingAndSignalsDuringAnUpgradeAreKept() throws IOException {
+        var installed = Installed.in(dir, "a");
+        Daemon box = cluster.boxUnder(installed.wrapper(), "a", probe.boxFlags());
+        JsonNode pid = edge.served(APP).path("pid");
+
+        installed.install("exit 3");
+        box.signal("USR2");
+        await().atMost(Cluster.PATIENCE)
+                .until(() -> box.log().contains("carries on: the new process exited with status 3"));
+
+        installed.install("mkdir %s/once && kill -USR2 $PPID; exec \"$real\" \"$@\"".formatted(dir));
+        box.signal("USR2");
+        await().atMost(Cluster.PATIENCE).until(() -> Installed.successors(box).size() == 2);
+        assertThat(edge.served(APP).path("pid")).isEqualTo(pid);
+    }
+
+    private static void awaitShell(Daemon node) {
+        if (Files.exists(Path.of("/bin/dash"))) {
+            await().atMost(Cluster.PATIENCE)
+                    .until(() -> node.process().info().command().orElse("").endsWith("/dash"));
+        }
+    }
+
+    private static void underLoad(Runnable request, Runnable work) throws Exception {
+        var over = new AtomicBoolean();
+        var load = CompletableFuture.runAsync(() -> {
+            while (!over.get()) {
+                request.run();
+            }
+        });
+        try {
+            work.run();
+        } finally {
+            over.set(true);
+        }
+        load.get();
+    }
+}

@@ -1,0 +1,32 @@
+package lamplighter.protocol.agent;
+
+import java.util.List;
+import java.util.Map;
+import lamplighter.protocol.agent.lease.BeatWriter;
+import lamplighter.protocol.agent.lease.Lease;
+import lamplighter.protocol.agent.lease.NameClaim;
+import lamplighter.protocol.agent.slots.Holding;
+import lamplighter.protocol.agent.slots.SeenBinding;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.cluster.Profile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An incarnation {@linkplain Box#settle at rest}, as its agent passes it to one of another release on the same machine. It is a
+ * stored format. What only tunes the box's behaviour is left out, and learnt again.
+ *
+ * @param epoch the next agent must have read a roster at least this new
+ * @param terms the last number that was given to a witness term or a request for vouches
+ */
+public record SavedBox(
+        String incarnation,
+        Profile profile,
+        long epoch,
+        NameClaim.Vacancy vacancy,
+        LocalTick born,
+        BeatWriter.Saved beats,
+        Lease.Saved lease,
+        long terms,
+        List<Holding.Saved> holdings,
+        Map<Integer, SeenBinding> seen,
+        @Nullable String complaint) {}
