@@ -89,6 +89,8 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
     def plan(number: int, name: str) -> Node:
         apps = args.app_command and {"command": str(args.app_command), "number": number, "boxes": args.count}
         flags = ["--demo-app"] if args.role == "box" and not apps else []
+        if args.app_image:
+            flags = ["--app-runtime=runc", f"--app-image={args.app_image}"]
         skew_s = random.randint(-MAX_SKEW_S, MAX_SKEW_S)
         return Node(fleet, args.role, name, flags, pool=args.pool, skew_s=skew_s, apps=apps)
 
@@ -229,11 +231,13 @@ def parse_arguments() -> argparse.Namespace:
 
     parser = argparse.ArgumentParser(prog="python3 -m bench.machines", description=__doc__)
     roles = parser.add_subparsers(required=True)
-    roles.add_parser("edge", parents=[member]).set_defaults(run=run_member, role="edge", count=1, app_command=None)
+    edge = roles.add_parser("edge", parents=[member])
+    edge.set_defaults(run=run_member, role="edge", count=1, app_command=None, app_image=None)
     boxes = roles.add_parser("boxes", parents=[member])
     boxes.set_defaults(run=run_member, role="box")
     boxes.add_argument("--count", required=True, type=int)
     boxes.add_argument("--app-command", type=Path, help="real apps; set LAMPLIGHTER_APP_PREPARE too, if any")
+    boxes.add_argument("--app-image", help="runs every app as a container of this image, which answers as the demo app")
     hub = roles.add_parser("hub", parents=[common])
     hub.set_defaults(run=run_hub, address=None)
     for name in ("boxes", "edges", "hostnames", "duration"):
