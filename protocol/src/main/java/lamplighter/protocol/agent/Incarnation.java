@@ -329,13 +329,9 @@ final class Incarnation {
                 beatWriter.suspend();
             }
             return "its beats get through, and its reads of the roster do not";
-        } else if (reachability.cannotRelease(holdings)) {
-            String why = "its beats get through, and the release of a slot does not";
-            context.scheduler().execute(() -> agent.died(why));
-            return why;
         }
-        return reachability.isStuck(holdings)
-                ? "its beats get through, and its claims or reads do not"
+        return reachability.cannotRead()
+                ? "its beats get through, and its reads of the roster do not"
                 : agent.complaint();
     }
 
@@ -389,7 +385,7 @@ final class Incarnation {
             vouching.beatLanded(sequence);
             probeWrites();
             if (holdings != null) {
-                holdings.beatLanded();
+                holdings.beatLanded(beatWriter.steadySince());
             }
         }
 

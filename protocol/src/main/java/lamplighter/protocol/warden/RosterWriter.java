@@ -116,6 +116,7 @@ final class RosterWriter {
                 && (leading || context.elapsed(newsAt, roster.timings().takeoverDelay(rank)));
         if (change.size() > 0 || placementDue) {
             placedAt = context.now();
+            change = leading ? change.withTroubles(assigner.troubles(roster)) : change;
             change = change.withHeirs(assigner.heirs(roster, change, leading));
             change = change.withStandbys(assigner.standbys(change.size() == 0 ? roster : roster.next(change)));
         }

@@ -2,7 +2,10 @@ package lamplighter.protocol.warden;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import lamplighter.protocol.agent.slots.Mover;
@@ -14,6 +17,7 @@ import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.WriteTrouble;
 import lamplighter.protocol.warden.detection.BeatScanner;
 import lamplighter.protocol.warden.detection.BeatTable;
 import lamplighter.protocol.warden.detection.LoadReader;
@@ -58,6 +62,19 @@ final class SlotAssigner {
         admissions = roster.admissions();
     }
 
+    /** What members have said of their writes, where the roster says otherwise. */
+    SortedMap<Integer, WriteTrouble> troubles(Roster roster) {
+        reader.gather(roster);
+        var changed = new TreeMap<Integer, WriteTrouble>();
+        for (Member member : roster.members()) {
+            WriteTrouble said = loads.of(member).trouble();
+            if (!Objects.equals(said, member.trouble()) && loads.knows(member)) {
+                changed.put(member.number(), Objects.requireNonNullElse(said, WriteTrouble.NONE));
+            }
+        }
+        return changed;
+    }
+
     /** The heirs to write along with that change of members. Only a leading warden rebalances. */
     int[] heirs(Roster roster, Change members, boolean leading) {
         reader.gather(roster);
@@ -100,7 +117,7 @@ final class SlotAssigner {
         // If this warden's calls lag too, the fault is the bucket's, and a standby would be no quicker.
         Predicate<Member> slow = member -> member.state() == BoxState.PROBATION && !health.isLagging();
         // Only so many unwell boxes are emptied, and that cap must not keep an orphan with one that cannot claim it.
-        Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL);
+        Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL || member.isStuck());
         return Standbys.changes(
                 next,
                 Fitness.of(next, table::isOverdue),

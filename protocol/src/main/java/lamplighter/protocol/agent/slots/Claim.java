@@ -53,7 +53,7 @@ final class Claim {
     private static final Duration UNWELL_HEIRS_TIME = LONGEST_WAIT.plusSeconds(2);
 
     /** Fewer may be bad luck, or have waited for their turns. */
-    private static final int COPIES_IN_VAIN = 4;
+    static final int COPIES_IN_VAIN = 4;
 
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
 
@@ -65,8 +65,9 @@ final class Claim {
     private int requestsLeft;
     private @Nullable LocalTick callingSince;
     private @Nullable LocalTick writingSince;
-    private @Nullable Job writer;
+    private @Nullable Job caller;
     private @Nullable Owner blockedBy;
+    private @Nullable Binding lastRead;
     private @Nullable Consumer<Job> writeOverEarlyRead;
     private Duration wait = FIRST_WAIT;
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
@@ -78,6 +79,12 @@ final class Claim {
     private boolean leftToFirstHeir;
     private boolean leftToUnwellHeir;
     private long claimed = -1;
+
+    /** Whether the generation last claimed has been given up, so that it is not served even if the write has landed. */
+    private boolean disowned;
+
+    /** When the write was last known not to have landed. Null unless one is under way, and may still land. */
+    private @Nullable LocalTick unknownSince;
 
     /** @param over is given the holding, or null if the claim was given up */
     Claim(OwnershipContext ownership, int slot, Consumer<@Nullable Holding> over) {
@@ -109,13 +116,28 @@ final class Claim {
         return callingSince != null && context.elapsed(callingSince, span);
     }
 
+    /** Whether it has had no verdict for that long, and not for want of turns. */
+    boolean hangsFor(Duration span) {
+        return callingSince != null
+                && isCallingFor(span)
+                && (caller == null || caller.sentSince(callingSince) >= COPIES_IN_VAIN);
+    }
+
     /** Whether it has been writing for that long, and several copies have met neither a verdict nor a throttle. */
     boolean isWritingInVainFor(Duration span) {
         return writingSince != null
-                && writer != null
+                && caller != null
                 && context.elapsed(writingSince, span)
-                && writer.sentSince(writingSince.orLater(context.bucketHealth().bindingThrottledAt()))
+                && caller.sentSince(writingSince.orLater(context.bucketHealth().bindingThrottledAt()))
                         >= COPIES_IN_VAIN;
+    }
+
+    /** The write may have landed, and no standby could then take the slot from this box. */
+    void disownIfUnknown() {
+        if (!disowned && unknownSince != null && context.elapsed(unknownSince, DisownedSlots.PATIENCE)) {
+            disowned = true;
+            ownership.disowned().add(slot, claimed, "its claim is unanswered");
+        }
     }
 
     void rosterChanged() {
@@ -126,6 +148,8 @@ final class Claim {
             over.accept(null);
         } else if (blockedBy != null && ownership.roster().hasLeft(blockedBy)) {
             queue(writeOverEarlyRead == null ? 2 : 1, requireNonNullElse(writeOverEarlyRead, this::read));
+        } else if (blockedBy != null && lastRead != null && lastRead.isDisowned(ownership.roster())) {
+            queue();
         } else if (blockedBy != null && writeOverEarlyRead != null && !isHeir(blockedBy)) {
             queue(); // It is to hand the slot over after all.
         } else if (queued != null && queuedAsStandby && isHeir(ownership.self())) {
@@ -206,6 +230,7 @@ final class Claim {
     }
 
     private void read(Job job) {
+        caller = job;
         callingSince = context.now();
         wantedMeanwhile = false;
         long epoch = ownership.roster().epoch();
@@ -217,7 +242,7 @@ final class Claim {
 
         Owner owner = binding == null ? null : binding.owner();
         Member heir = ownership.roster().heir(slot);
-        if (found != null && binding != null && isClaimed(binding)) {
+        if (found != null && binding != null && isClaimed(binding) && !disowned) {
             // It landed unanswered, or an operator has amended it.
             finish(new Holding(ownership, binding, found.tag(), epoch), job);
         } else if (found == null || binding == null || !ownership.shouldHold(slot)) {
@@ -229,9 +254,7 @@ final class Claim {
                     FIRST_HEIRS_TIME.minus(Spans.max(Duration.ZERO, found.now().since(binding.since())));
             retry = context.after(Spans.max(Duration.ZERO, left), this::queue);
             job.end();
-        } else if (owner == null
-                || owner.equals(ownership.self())
-                || ownership.roster().hasLeft(owner)) {
+        } else if (owner == null || owner.equals(ownership.self()) || binding.holder(ownership.roster()) == null) {
             if (!leftToUnwellHeir && ownership.roster().lacksStandby(slot) && !isHeir(ownership.self())) {
                 leftToUnwellHeir = true; // This box may be one that edges cannot reach.
                 callingSince = null;
@@ -252,20 +275,25 @@ final class Claim {
 
     private void write(Binding current, ETag tag, StoreTime now, long epoch, Job job) {
         Binding next = current.next(context.uniqueId())
+                .liftCeiling(ownership.disowned().generationOf(slot))
                 .claim(ownership.self(), ownership.roster(), cause(current), now)
                 .finish();
         claimed = next.generation();
+        disowned = false;
         if (current.owner() != null) {
             ownership.preparation().expect(current.owner(), slot, current);
         }
 
         LocalTick began = context.now();
         writingSince = began;
-        writer = job;
+        unknownSince = began;
+        caller = job;
         ConditionalWrite write = next.store(job.context(), tag, outcome -> {
             look.cancel();
             writingSince = null;
+            unknownSince = null;
             switch (outcome) {
+                case ConditionalWrite.Landed _ when disowned -> read(job);
                 case ConditionalWrite.Landed landed -> {
                     ownership.reads().wrote(next);
                     report(next);
@@ -280,6 +308,7 @@ final class Claim {
         lookWhileUnanswered(tag, began, job, found -> {
             write.cancel();
             writingSince = null;
+            unknownSince = null;
             report(next);
             judge(found, epoch, job);
         });
@@ -299,9 +328,12 @@ final class Claim {
             look = RetriedReads.object(job.context(), Binding.key(slot), found -> {
                 Binding stored = SlotReads.decode(slot, found);
                 if (found == null || stored == null || found.tag().equals(replaced)) {
+                    unknownSince = context.now();
                     again.run();
                 } else if (isClaimed(stored)) {
                     landed.accept(found);
+                } else {
+                    unknownSince = null;
                 }
             });
         });
@@ -322,6 +354,8 @@ final class Claim {
             return current.cause();
         } else if (owner.admitted() <= ownership.roster().floor()) {
             return "the bucket was recovered";
+        } else if (owner.equals(ownership.self()) || current.isDisowned(ownership.roster())) {
+            return "box %s gave it up: it could not write the binding".formatted(owner.box());
         }
         Departure departure = ownership.roster().departure(owner.incarnation());
         return "box %s left the roster%s".formatted(owner.box(), departure == null ? "" : ": " + departure.cause());
@@ -334,6 +368,7 @@ final class Claim {
         tried = true;
         leftToUnwellHeir = false;
         blockedBy = owner;
+        lastRead = binding;
         ownership.preparation().expect(owner, slot, binding);
         ownership.follower().reach(owner.admitted(), () -> {});
         context.report(Event.CLAIM_BLOCKED, "slot %d is still held by %s".formatted(slot, owner.box()));

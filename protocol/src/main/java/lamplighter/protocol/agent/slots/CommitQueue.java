@@ -20,7 +20,7 @@ import lamplighter.protocol.state.binding.SavedState;
 final class CommitQueue {
     private static final Duration GAP = Duration.ofMillis(100);
     private static final Duration THROTTLED_GAP = Duration.ofSeconds(1);
-    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(20);
+    static final Duration ANSWER_WITHIN = Duration.ofSeconds(20);
 
     private static final class Caller {
         final Consumer<AppTenure.Commit> outcome;

@@ -110,7 +110,7 @@ final class Handover {
         } else if (isForOneApp && !reason.urgent() && ownership.apps().isBusy(holding.slot())) {
             keep(); // Until an order says which app is meant.
             review(false);
-        } else if (!ownership.mayClose()) {
+        } else if (!ownership.mayClose(holding.slot())) {
             cancelWait();
         } else if (quiet || !ownership.apps().isBusy(holding.slot())) {
             if (ownership.writeProbe().passes(holding)) {

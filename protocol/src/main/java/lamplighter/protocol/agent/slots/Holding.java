@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * OPEN --handover--> RETIRING --apps stopped--> STOPPED --commits saved--> RELEASING --settled--> OVER
  *   ^------- with ride-out, the bucket stops answering -------+
+ *   STOPPED, RELEASING --the binding cannot be written, so the slot is disowned--> OVER
  *   any phase --the binding is another's, or is damaged, or the incarnation ends--> OVER
  * </pre>
  *
@@ -90,6 +92,11 @@ public final class Holding implements Tenure {
 
     private boolean releaseMayHaveLanded;
     private @Nullable Job awaitedTurn;
+
+    /** That of the latest call, unless it was a read. */
+    private @Nullable Job writer;
+
+    private LocalTick calledAt = LocalTick.LONG_AGO;
     private LocalTick stoppedAt = LocalTick.LONG_AGO;
     private LocalTick savedAt = LocalTick.LONG_AGO;
     private LocalTick yieldsUntil = LocalTick.LONG_AGO;
@@ -292,6 +299,9 @@ public final class Holding implements Tenure {
     void proceed() {
         if (phase == Phase.OVER) {
             return;
+        } else if (phase == Phase.STOPPED && ownership.ablePeers().couldTake(slot())) {
+            disown();
+            return;
         }
         handover.review(
                 binding.orders().stream().anyMatch(order -> order instanceof Order.HandOver && !orders.isDone(order)));
@@ -324,9 +334,29 @@ public final class Holding implements Tenure {
         }
     }
 
-    /** Whether its apps stopped that long ago, and it is still not released. */
-    boolean isDarkFor(Duration span) {
-        return (phase == Phase.STOPPED || phase == Phase.RELEASING) && context.elapsed(stoppedAt, span);
+    /** Whether a call for its binding has had no verdict for that long, and not for want of turns. */
+    boolean hangsFor(Duration span) {
+        return calling
+                && awaitedTurn == null
+                && context.elapsed(calledAt, span)
+                && (writer == null || writer.sentSince(calledAt) >= Claim.COPIES_IN_VAIN);
+    }
+
+    /** For a box whose beats have been landing. A slot that is dark anyway goes whether or not any box can claim it. */
+    void disownIfDark() {
+        // Its apps' last commits get as long as any other.
+        Duration patience = phase == Phase.STOPPED ? CommitQueue.ANSWER_WITHIN : DisownedSlots.PATIENCE;
+        if ((phase == Phase.STOPPED || phase == Phase.RELEASING) && context.elapsed(stoppedAt, patience)) {
+            disown();
+        }
+    }
+
+    /** A write that is on its way may still land. The heir's claim then loses, and is made again on top of it. */
+    private void disown() {
+        abandon();
+        Stream.of(awaitedTurn, writer).filter(Objects::nonNull).forEach(Job::cancel);
+        ownership.disowned().add(slot(), generation(), "its binding cannot be written");
+        ownership.over(this);
     }
 
     /** Reads the binding again if it seems to have changed. The first look is only a hint, so it holds up no commit. */
@@ -351,7 +381,7 @@ public final class Holding implements Tenure {
         commits.fence();
     }
 
-    private void retire(String cause) {
+    void retire(String cause) {
         if (!isOpen()) {
             return;
         }
@@ -392,8 +422,14 @@ public final class Holding implements Tenure {
         return isOpen() && (owesFold || definitions.hasNews() || inquest.hasNews());
     }
 
-    private void reread() {
+    private void beginCall(@Nullable Job job) {
         calling = true;
+        calledAt = context.now();
+        writer = job;
+    }
+
+    private void reread() {
+        beginCall(null);
         toldToLook = false;
         readUnderEpoch = ownership.roster().epoch();
         Binding.read(ownership.budget().as(Priority.CLAIM), slot(), this::found);
@@ -429,6 +465,7 @@ public final class Holding implements Tenure {
 
     /** Orders go before commits, so that an app's own commit wins over the state that it was adopted with. */
     private void save(Job job) {
+        beginCall(job);
         savedAt = context.now();
         owesFold = false;
         Map<AppId, SavedState> due = commits.take();
@@ -515,7 +552,7 @@ public final class Holding implements Tenure {
     }
 
     private void release(Job job) {
-        calling = true;
+        beginCall(job);
         phase = Phase.RELEASING;
         Binding next = nextVersion(_ -> true)
                 .release(reason, ownership.follower().storeNow())
@@ -536,6 +573,9 @@ public final class Holding implements Tenure {
     }
 
     private void released() {
+        if (phase == Phase.OVER) {
+            return; // It was disowned, and the box may hold the slot anew.
+        }
         phase = Phase.OVER;
         context.report(Event.RELEASED, "released slot %d at generation %d: %s".formatted(slot(), generation(), reason));
         ownership.over(this);
@@ -556,7 +596,9 @@ public final class Holding implements Tenure {
      * hands the slot over, which does for any restart that was asked for in a lost write. Operators place their other orders again.
      */
     private void writeBack(GetResult.@Nullable Found found) {
-        if (found == null) {
+        if (phase == Phase.OVER) {
+            return; // It was disowned, so an heir may have a later state.
+        } else if (found == null) {
             Futures.then(context.scheduler(), Placeholder.put(context, slot(), generation()), _ -> reread());
             return;
         }
@@ -582,7 +624,9 @@ public final class Holding implements Tenure {
 
     /** Someone else has written the binding: an operator, whose change is taken up, or a new owner. */
     private void found(GetResult.@Nullable Found found) {
-        if (!releaseMayHaveLanded && SlotReads.decode(slot(), found) == null) {
+        if (phase == Phase.OVER) {
+            return;
+        } else if (!releaseMayHaveLanded && SlotReads.decode(slot(), found) == null) {
             ownership.ifStillAlive(() -> writeBack(found));
             return;
         }

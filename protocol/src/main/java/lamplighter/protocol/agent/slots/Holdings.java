@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Receipt;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
+import lamplighter.protocol.state.roster.WriteTrouble;
 import org.jspecify.annotations.Nullable;
 
 /** Reconciles one incarnation with the roster: it claims the slots of which it is the heir, and hands over the rest. */
@@ -45,8 +47,6 @@ public final class Holdings {
         /** The slot was claimed, closed, reopened or given up, or one of its apps was fenced. */
         void changed(int slot);
     }
-
-    private static final Duration STUCK = Duration.ofSeconds(15);
 
     /** A claim hangs once it has had no verdict for this many times the wait before a call is sent again. */
     private static final int HANGING_IN_RESENDS = 8;
@@ -76,10 +76,14 @@ public final class Holdings {
     private final StartGate startGate;
 
     private final WriteProbe writeProbe;
+    private final BindingAccess access;
+    private final AblePeers ablePeers;
+    private final DisownedSlots disowned;
     private final OwnershipContext ownership = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private final NavigableMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
     private final Set<Integer> awaitingRetry = new HashSet<>();
+    private final Set<Integer> deferred = new TreeSet<>();
     private Roster reconciled;
     private boolean emptying;
     private boolean holdsWrites;
@@ -120,6 +124,9 @@ public final class Holdings {
         trials = new Trials(context);
         startGate = new StartGate(ownership, mover);
 
+        access = new BindingAccess(ownership, host::beatSoon);
+        ablePeers = new AblePeers(ownership);
+        disowned = new DisownedSlots(ownership, host::beatSoon);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
         var _ = new BindingChecks(ownership, held);
         reads.checkFormer(self.box(), budget.as(Priority.COMMIT));
@@ -147,7 +154,7 @@ public final class Holdings {
 
     /**
      * Whether its claims will be late: its path to the bucket is too slow, or one of them hangs while its beats land. That
-     * only brings in standbys, so it is said long before the box is {@linkplain #isStuck stuck}.
+     * only brings in standbys, so it is said before the box is known to be {@linkplain BindingAccess stuck}.
      *
      * @param beatsSteadySince since when no beat has had to wait out an outage
      */
@@ -162,21 +169,11 @@ public final class Holdings {
         // One late beat must not take it back, or standbys would hand their slots to a box that cannot claim them.
         claimHangs = toBlame
                 || (claimHangs && claims.values().stream().anyMatch(claim -> claim.isCallingFor(BucketHealth.OUTAGE)));
-        return claimHangs || (health.isLagging() && isClaiming());
+        return claimHangs || access.isStuck() || (health.isLagging() && isClaiming());
     }
 
     private boolean isClaiming() {
         return claims.values().stream().anyMatch(claim -> claim.requestsLeft() > 0);
-    }
-
-    /** Whether the bucket has long been giving no answer about a slot. */
-    public boolean isStuck() {
-        return claims.values().stream().anyMatch(claim -> claim.isCallingFor(STUCK));
-    }
-
-    /** Whether a slot has been closed for that long, waiting only for the bucket to take its last writes. */
-    public boolean cannotReleaseFor(Duration span) {
-        return held.values().stream().anyMatch(holding -> holding.isDarkFor(span));
     }
 
     public Beat.Load load() {
@@ -193,6 +190,8 @@ public final class Holdings {
                 held.values().stream()
                         .flatMap(holding -> holding.handover().kept().stream())
                         .toList(),
+                new WriteTrouble(access.isStuck(), disowned.all()).orNull(),
+                access.isProven(),
                 LoadNews.IDLE);
     }
 
@@ -214,6 +213,7 @@ public final class Holdings {
         int requests = requestsFor(roster, moves, standbys.length);
         budget.fleetGiven(requests, 3 * roster.slots() + roster.members().size());
         reconciled = roster;
+        access.rosterChanged();
         startGate.follow(roster);
         openSlots.follow(roster, moves);
         List.copyOf(claims.values()).forEach(Claim::rosterChanged);
@@ -283,6 +283,8 @@ public final class Holdings {
     /** Whether no slot is changing hands or has an order, and the stored roster says all that the box has acted on. */
     public boolean isSteady() {
         return expected.get().equals(follower.roster())
+                && disowned.isEmpty()
+                && deferred.isEmpty()
                 && held.values().stream().allMatch(Holding::isSteady);
     }
 
@@ -313,13 +315,41 @@ public final class Holdings {
         held.values().forEach(Holding::proceed);
     }
 
-    public void beatLanded() {
+    /** @param steadySince since when no beat has had to wait out an outage */
+    public void beatLanded(LocalTick steadySince) {
         writeProbe.beatLanded();
-        boolean stuck = isStuck();
-        if (wasStuck && !stuck) {
-            held.values().forEach(holding -> context.scheduler().execute(holding::proceed));
+        context.scheduler().execute(() -> reviewAccess(steadySince));
+    }
+
+    /** Gives up the slots that this box keeps dark, or keeps from committing, because it cannot write their bindings. */
+    private void reviewAccess(LocalTick beatsSteadySince) {
+        Duration span =
+                context.bucketHealth().resendAfter().multipliedBy((long) HANGING_IN_RESENDS * access.patience());
+        List<Holding> holdings = List.copyOf(held.values());
+        List<Holding> hanging =
+                holdings.stream().filter(holding -> holding.hangsFor(span)).toList();
+        access.beatLanded(
+                !hanging.isEmpty() || claims.values().stream().anyMatch(claim -> claim.hangsFor(span)),
+                beatsSteadySince);
+        ablePeers.review(access.isStuck(), held.keySet().stream());
+        if (context.elapsed(beatsSteadySince, DisownedSlots.PATIENCE)) {
+            holdings.forEach(Holding::disownIfDark);
+            if (access.isStuck()) {
+                claims.values().forEach(Claim::disownIfUnknown);
+            }
+            hanging.stream()
+                    .filter(holding -> ablePeers.couldTake(holding.slot()))
+                    .forEach(holding -> holding.retire("it could not write the binding"));
         }
-        wasStuck = stuck;
+        if (wasStuck) {
+            holdings.forEach(Holding::proceed);
+        }
+        wasStuck = access.isStuck();
+        if (!wasStuck && !deferred.isEmpty()) {
+            List<Integer> due = List.copyOf(deferred);
+            deferred.clear();
+            due.forEach(slot -> claimIfDue(slot, Claim::queue));
+        }
     }
 
     public void wanted(int slot) {
@@ -391,7 +421,9 @@ public final class Holdings {
     }
 
     private void claimIfDue(int slot, Consumer<Claim> start) {
-        if (ownership.shouldHold(slot)
+        if (access.isStuck() && (disowned.generationOf(slot) > 0 || deferred.contains(slot))) {
+            deferred.add(slot); // A claim that landed unanswered would take the slot from the standby.
+        } else if (ownership.shouldHold(slot)
                 && !held.containsKey(slot)
                 && !claims.containsKey(slot)
                 && !awaitingRetry.contains(slot)) {
@@ -503,6 +535,16 @@ public final class Holdings {
         }
 
         @Override
+        public DisownedSlots disowned() {
+            return disowned;
+        }
+
+        @Override
+        public AblePeers ablePeers() {
+            return ablePeers;
+        }
+
+        @Override
         public boolean leaseRunning() {
             return host.leaseRunning();
         }
@@ -530,8 +572,8 @@ public final class Holdings {
         }
 
         @Override
-        public boolean mayClose() {
-            return emptying || !wasStuck;
+        public boolean mayClose(int slot) {
+            return emptying || !access.isStuck() || ablePeers.couldTake(slot);
         }
 
         @Override

@@ -42,6 +42,10 @@ interface OwnershipContext {
 
     WriteProbe writeProbe();
 
+    DisownedSlots disowned();
+
+    AblePeers ablePeers();
+
     boolean leaseRunning();
 
     /** Whether the box serves on its witnesses alone, its last beat having run out: it has no bucket to save commits in. */
@@ -50,8 +54,8 @@ interface OwnershipContext {
     /** Whether this box is the slot's heir or may stand in for it, and is taking slots. */
     boolean shouldHold(int slot);
 
-    /** False while a claim hangs: a release would most likely hang too, and an open slot at least serves. */
-    boolean mayClose();
+    /** False while no box that could take the slot is known to write bindings, and this one cannot: an open slot at least serves. */
+    boolean mayClose(int slot);
 
     /** The holding has stopped admitting requests, or admits them again. */
     void admissionChanged(Holding holding);

@@ -165,7 +165,7 @@ final class DefinitionChange {
                 && !(next.constraint().equals(steeredTo) && isSteered(read, next.constraint()))) {
             steeredTo = next.constraint();
             return after(() -> steer(next.constraint()));
-        } else if (deploys() && (binding.owner() == null || read.roster().hasLeft(binding.owner()))) {
+        } else if (deploys() && binding.holder(read.roster()) == null) {
             return waitWhile("no box has its slot", Orders.USUAL_LIMIT);
         }
         versionDrafted = next.version();

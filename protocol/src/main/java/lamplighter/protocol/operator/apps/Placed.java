@@ -49,8 +49,8 @@ record Placed(Binding binding, Roster roster) {
     /** Null if the slot is released, or its owner has left the roster. */
     @Nullable
     Member owner() {
-        Owner owner = binding.owner();
-        return owner == null || roster.hasLeft(owner) ? null : roster.member(owner.number());
+        Owner owner = binding.holder(roster);
+        return owner == null ? null : roster.member(owner.number());
     }
 
     @Nullable

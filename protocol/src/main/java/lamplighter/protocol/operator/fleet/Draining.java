@@ -304,8 +304,8 @@ public final class Draining {
                 "",
                 Progress.NONE,
                 slot -> slots.read(slot).thenAccept(stored -> {
-                    Owner owner = stored.binding().owner();
-                    if (owner != null && !boxes.contains(owner.box()) && !roster.hasLeft(owner)) {
+                    Owner owner = stored.binding().holder(roster);
+                    if (owner != null && !boxes.contains(owner.box())) {
                         left.remove(slot);
                     }
                 }));

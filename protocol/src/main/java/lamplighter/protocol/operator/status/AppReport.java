@@ -190,10 +190,9 @@ public record AppReport(
         if (binding == null) {
             return completedFuture(SlotStatus.dark(Slots.damageTo(slot) + "; run 'lamplighter recover'", null));
         }
-        Owner owner = binding.owner();
+        Owner owner = binding.holder(roster);
         // The beat that matters is the owner's, and failing an owner, the heir's.
-        Member concerned =
-                owner == null || roster.hasLeft(owner) ? roster.heir(binding.slot()) : roster.member(owner.number());
+        Member concerned = owner == null ? roster.heir(binding.slot()) : roster.member(owner.number());
         var beat = concerned == null
                 ? completedFuture(Optional.<Beats.Stored>empty())
                 : new Beats(session).read(concerned.box());

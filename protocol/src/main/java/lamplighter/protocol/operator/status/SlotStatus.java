@@ -202,7 +202,11 @@ public record SlotStatus(
                             .formatted(awaited.box(), awaited.box()),
                     binding.since());
         }
-        if (member != null && !roster.hasLeft(owner)) {
+        if (binding.isDisowned(roster)) {
+            return dark(
+                    "its owner %s could not write its binding and gave it up, and %s".formatted(owner.box(), next),
+                    null);
+        } else if (member != null && !roster.hasLeft(owner)) {
             return ownedBy.apply(member);
         }
         Departure departure = roster.departure(owner.incarnation());

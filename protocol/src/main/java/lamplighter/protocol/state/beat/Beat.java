@@ -19,6 +19,7 @@ import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.cluster.WitnessTerm;
 import lamplighter.protocol.state.roster.RevisionClock;
+import lamplighter.protocol.state.roster.WriteTrouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ public record Beat(
      * @param digest the sum of {@link #digestOf} over the slots held, to compare with the roster's heirs
      *
      * @param apps those in trouble and those awake, busiest first
+     * @param provesAccess whether it has lately shown that it can write bindings; only while another box cannot
      * @param news see {@link LoadNews}
      */
     public record Load(
@@ -79,11 +81,16 @@ public record Beat(
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
             List<Kept> kept,
 
+            @Nullable WriteTrouble trouble,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean provesAccess,
+
             int news) {
         public static final Load NONE = new Load(0, 0, Usage.NONE, List.of());
 
         public Load(int slots, long digest, Usage usage, List<AppLoad> apps) {
-            this(slots, digest, usage, apps, Starts.NONE, List.of(), LoadNews.IDLE);
+            this(slots, digest, usage, apps, Starts.NONE, List.of(), null, false, LoadNews.IDLE);
         }
 
         public Load {
@@ -92,14 +99,22 @@ public record Beat(
         }
 
         public Load numbered(int itsNews) {
-            return new Load(slots, digest, usage, apps, starts, kept, itsNews);
+            return new Load(slots, digest, usage, apps, starts, kept, trouble, provesAccess, itsNews);
         }
 
         /** What the box's next beat says, if its size shows that it is idle. */
         public Load idle() {
             var proof = new Starts(starts.proven(), List.of(), List.of(), List.of());
             return new Load(
-                    slots, digest, new Usage(usage.limits(), List.of(), 0), List.of(), proof, List.of(), LoadNews.IDLE);
+                    slots,
+                    digest,
+                    new Usage(usage.limits(), List.of(), 0),
+                    List.of(),
+                    proof,
+                    List.of(),
+                    null,
+                    false,
+                    LoadNews.IDLE);
         }
 
         public static long digestOf(int slot) {

@@ -1,7 +1,10 @@
 package lamplighter.protocol.state.beat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import lamplighter.protocol.state.roster.WriteTrouble;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the loads in one box's beats, so that a listing shows which are worth reading. The number changes only when
@@ -31,17 +34,20 @@ public final class LoadNews {
     }
 
     public Beat.Load number(Beat.Load load) {
-        return load.numbered(next(load.usage(), load.starts(), load.kept()));
+        return load.numbered(next(load.usage(), load.starts(), load.kept(), load.trouble()));
     }
 
-    private int next(Usage usage, Starts starts, List<Kept> kept) {
+    private int next(Usage usage, Starts starts, List<Kept> kept, @Nullable WriteTrouble trouble) {
         Cost total = usage.total();
-        List<Object> events = List.of(starts, kept, usage.refused() > 0);
-        if (usage.slots().isEmpty() && starts.areUneventful() && kept.isEmpty()) {
+        List<Object> events = List.of(starts, kept, usage.refused() > 0, Optional.ofNullable(trouble));
+        // A disowned slot is dark until a warden has read that, so each beat is news.
+        boolean disowns = trouble != null && !trouble.disowned().isEmpty();
+        if (usage.slots().isEmpty() && starts.areUneventful() && kept.isEmpty() && trouble == null) {
             news = IDLE;
-        } else if (news == IDLE || !events.equals(toldEvents) || differs(total, usage.limits())) {
+        } else if (news == IDLE || disowns || !events.equals(toldEvents) || differs(total, usage.limits())) {
             changes++;
-            boolean urgent = !starts.turnedAway().isEmpty() || !kept.isEmpty() || usage.refused() > 0;
+            boolean urgent =
+                    !starts.turnedAway().isEmpty() || !kept.isEmpty() || usage.refused() > 0 || trouble != null;
             news = urgent ? FIRST_URGENT + changes % (COUNT - FIRST_URGENT) : 1 + changes % (FIRST_URGENT - 1);
             told = total;
             toldEvents = events;

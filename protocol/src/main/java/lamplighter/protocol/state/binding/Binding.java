@@ -23,6 +23,7 @@ import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.calls.VerifiedRead;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,20 @@ public record Binding(
                 && ownersWrite.equals(written.ownersWrite)
                 && generation == written.generation
                 && Objects.equals(owner, written.owner);
+    }
+
+    /** The owner, unless its tenure has ended (rule 9): it has released the slot, here or through its beat, or has been sealed. */
+    public @Nullable Owner holder(Roster roster) {
+        return owner == null || roster.hasLeft(owner) || isDisowned(roster) ? null : owner;
+    }
+
+    /** Whether its owner lives, and has released it through its beat. */
+    public boolean isDisowned(Roster roster) {
+        Member member = owner == null ? null : roster.member(owner.number());
+        return member != null
+                && member.trouble() != null
+                && member.trouble().disowns(slot, generation)
+                && member.asOwner().equals(owner);
     }
 
     /** An owner, past or present, that has left the roster but may still be serving, cut off with its witnesses. */

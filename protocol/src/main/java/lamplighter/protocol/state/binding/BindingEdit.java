@@ -85,7 +85,7 @@ public final class BindingEdit {
 
     /** Raises the generation, and carries out the orders. */
     public BindingEdit claim(Owner heir, Roster roster, String why, StoreTime now) {
-        awaits = Stream.concat(awaits.stream(), Stream.ofNullable(owner))
+        awaits = Stream.concat(awaits.stream(), Stream.ofNullable(base.isDisowned(roster) ? null : owner))
                 .filter(earlier -> !earlier.equals(heir) && !roster.knowsStopped(earlier))
                 .toList();
         generation = Math.max(generation, Math.max(roster.generations(), ceiling)) + 1;

@@ -114,7 +114,12 @@ public final class Budget {
 
     /** About how long the fleet's moves will still take. */
     public Duration fleetNeeds() {
-        return Spans.ofSeconds(fleetBacklog() / spareRate());
+        return timeFor(fleetBacklog());
+    }
+
+    /** How long the whole fleet needs for that many requests, as the bucket is now. */
+    public Duration timeFor(double requests) {
+        return Spans.ofSeconds(requests / spareRate());
     }
 
     public void wake() {

@@ -27,6 +27,7 @@ public final class Job {
     private final Consumer<Job> work;
     private int paid = 1;
     private boolean underWay;
+    private boolean cancelled;
     private int bytes;
     private Scheduler.Timer uploaded = Scheduler.Timer.NONE;
 
@@ -60,6 +61,12 @@ public final class Job {
         unload();
     }
 
+    /** Ends it, and sends none of its requests from now on. Those on their way may still be answered. */
+    public void cancel() {
+        cancelled = true;
+        end();
+    }
+
     private void unload() {
         uploaded.cancel();
         lane.addBytes(-bytes);
@@ -76,6 +83,9 @@ public final class Job {
         @Override
         public void await(Runnable send) {
             Runnable noted = () -> {
+                if (cancelled) {
+                    return;
+                }
                 latestSent.add(lane.context().now());
                 if (latestSent.size() > SENDS_KEPT) {
                     latestSent.remove();

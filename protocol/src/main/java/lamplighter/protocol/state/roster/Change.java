@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one epoch changes in the roster. Each factory makes one kind of change; the rest stays absent.
  *
+ * @param troubles what members now say in their beats, by number
  * @param heirs pairs of a slot and its new heir's number
  * @param slots how many slots are open from now on
  * @param touched slots whose bindings an operator has amended, for their owners to read again
@@ -29,6 +30,7 @@ public record Change(
         @Nullable List<Departure> left,
         @Nullable List<Member> joined,
         @Nullable SortedMap<Integer, BoxState> states,
+        @Nullable SortedMap<Integer, WriteTrouble> troubles,
         int @Nullable [] heirs,
         @Nullable Integer slots,
         int @Nullable [] touched,
@@ -43,27 +45,30 @@ public record Change(
         @Nullable List<SlotClasses.Group> classes,
         @Nullable String proposedMove) {
 
-    public static final Change NONE =
-            new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
+    public static final Change NONE = new Change(
+            null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
 
     public static Change ofMembers(List<Departure> left, List<Member> joined, SortedMap<Integer, BoxState> states) {
         return new Change(
-                left, joined, states, null, null, null, null, null, null, null, null, null, null, null, null, null);
+                left, joined, states, null, null, null, null, null, null, null, null, null, null, null, null, null,
+                null);
     }
 
     /** Slots 0 to {@code count - 1} are in use. Their objects must exist already. The count never falls. */
     public static Change opening(int count, @Nullable InitialBindings blanks) {
         return new Change(
-                null, null, null, null, count, null, null, null, null, null, blanks, null, null, null, null, null);
+                null, null, null, null, null, count, null, null, null, null, null, blanks, null, null, null, null,
+                null);
     }
 
     public static Change touching(int... slots) {
         return new Change(
-                null, null, null, null, null, slots, null, null, null, null, null, null, null, null, null, null);
+                null, null, null, null, null, null, slots, null, null, null, null, null, null, null, null, null, null);
     }
 
     public static Change draining(Map<String, Boolean> drained) {
         return new Change(
+                null,
                 null,
                 null,
                 null,
@@ -84,21 +89,23 @@ public record Change(
 
     public static Change setting(Settings settings) {
         return new Change(
-                null, null, null, null, null, null, null, settings, null, null, null, null, null, null, null, null);
+                null, null, null, null, null, null, null, null, settings, null, null, null, null, null, null, null,
+                null);
     }
 
     public static Change announcingRide(long millis) {
         return new Change(
-                null, null, null, null, null, null, null, null, null, null, null, null, null, millis, null, null);
+                null, null, null, null, null, null, null, null, null, null, null, null, null, null, millis, null, null);
     }
 
     public static Change proposingMove(String id) {
-        return new Change(null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, id);
+        return new Change(
+                null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, id);
     }
 
     public static Change halting(String reason) {
         return new Change(
-                null, null, null, null, null, null, null, null, reason, null, null, null, null, null, null, null);
+                null, null, null, null, null, null, null, null, null, reason, null, null, null, null, null, null, null);
     }
 
     /** A roster with no members: the first, or the one after a recovery. See {@link RosterHead#fresh}. */
@@ -106,7 +113,8 @@ public record Change(
         var names = new TreeMap<String, Boolean>();
         drained.forEach(box -> names.put(box, true));
         return new Change(
-                null, null, null, null, slots, null, names, settings, null, floor, null, null, null, null, null, null);
+                null, null, null, null, null, slots, null, names, settings, null, floor, null, null, null, null, null,
+                null);
     }
 
     public Change starting(ColdStart cold) {
@@ -114,6 +122,7 @@ public record Change(
                 left,
                 joined,
                 states,
+                troubles,
                 heirs,
                 slots,
                 touched,
@@ -129,11 +138,33 @@ public record Change(
                 proposedMove);
     }
 
+    public Change withTroubles(SortedMap<Integer, WriteTrouble> said) {
+        return new Change(
+                left,
+                joined,
+                states,
+                said.isEmpty() ? null : said,
+                heirs,
+                slots,
+                touched,
+                drained,
+                settings,
+                halt,
+                floor,
+                blanks,
+                standbys,
+                start,
+                rideNotice,
+                classes,
+                proposedMove);
+    }
+
     public Change withHeirs(int[] pairs) {
         return new Change(
                 left,
                 joined,
                 states,
+                troubles,
                 pairs,
                 slots,
                 touched,
@@ -155,6 +186,7 @@ public record Change(
                 left,
                 joined,
                 states,
+                troubles,
                 heirs,
                 slots,
                 touched,
@@ -180,6 +212,7 @@ public record Change(
                 left,
                 joined,
                 states,
+                troubles,
                 heirs,
                 slots,
                 touched,
@@ -211,6 +244,11 @@ public record Change(
         return (left == null ? 0 : 8 * left.size())
                 + (joined == null ? 0 : 16 * joined.size())
                 + (states == null ? 0 : states.size())
+                + (troubles == null
+                        ? 0
+                        : troubles.values().stream()
+                                .mapToInt(said -> 2 + said.disowned().size())
+                                .sum())
                 + (heirs == null ? 0 : heirs.length / 2)
                 + (standbys == null ? 0 : standbys.length / 2)
                 + (touched == null ? 0 : touched.length)

@@ -2,16 +2,34 @@ package lamplighter.protocol.state.roster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A live incarnation.
  *
  * @param number its place in the order of admission, from 1; heirs are recorded by it
  * @param admitted the epoch that admitted it
+ * @param handingOver how many of its slots have been given other heirs since it began to shut down
  */
-public record Member(int number, String incarnation, long admitted, Profile profile, BoxState state) {
+public record Member(
+        int number,
+        String incarnation,
+        long admitted,
+        Profile profile,
+        BoxState state,
+        @Nullable WriteTrouble trouble,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int handingOver) {
+    public Member(int number, String incarnation, long admitted, Profile profile, BoxState state) {
+        this(number, incarnation, admitted, profile, state, null, 0);
+    }
+
     public Member {
         requireNonNull(incarnation);
         requireNonNull(profile);
@@ -26,7 +44,20 @@ public record Member(int number, String incarnation, long admitted, Profile prof
         return new Owner(box(), incarnation, number, admitted);
     }
 
+    /** Whether it beats, and cannot write bindings. */
+    public boolean isStuck() {
+        return trouble != null && trouble.stuck();
+    }
+
     Member in(BoxState newState) {
-        return new Member(number, incarnation, admitted, profile, newState);
+        return new Member(number, incarnation, admitted, profile, newState, trouble, handingOver);
+    }
+
+    Member with(WriteTrouble said) {
+        return new Member(number, incarnation, admitted, profile, state, said.orNull(), handingOver);
+    }
+
+    Member handingOverAnother() {
+        return new Member(number, incarnation, admitted, profile, state, trouble, handingOver + 1);
     }
 }

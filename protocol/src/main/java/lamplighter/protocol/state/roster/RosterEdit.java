@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
 import org.jspecify.annotations.Nullable;
 
@@ -172,13 +174,24 @@ final class RosterEdit {
             }
         }
         if (change.states() != null) {
-            change.states().forEach((number, state) -> {
-                int index = Roster.indexOf(members(), number);
-                if (index >= 0) {
-                    members().set(index, members().get(index).in(state));
-                }
-            });
+            change.states().forEach((number, state) -> amend(number, member -> member.in(state)));
         }
+        if (change.troubles() != null) {
+            change.troubles().forEach((number, said) -> amend(number, member -> member.with(said)));
+        }
+    }
+
+    private void amend(int number, UnaryOperator<Member> edit) {
+        int index = Roster.indexOf(members(), number);
+        if (index >= 0) {
+            members().set(index, edit.apply(members().get(index)));
+        }
+    }
+
+    private boolean isDraining(int number) {
+        List<Member> now = Objects.requireNonNullElse(members, start.members());
+        int index = Roster.indexOf(now, number);
+        return index >= 0 && now.get(index).state() == BoxState.DRAINING;
     }
 
     private void applyToSlots(Change change) {
@@ -191,8 +204,12 @@ final class RosterEdit {
         }
         int[] pairs = Objects.requireNonNullElse(change.heirs(), new int[0]);
         for (int i = 0; i < pairs.length; i += 2) {
-            if (heirs.get(pairs[i]) != 0) {
+            int former = (int) heirs.get(pairs[i]);
+            if (former != 0) {
                 noLongerBlank(pairs[i]);
+            }
+            if (isDraining(former)) {
+                amend(former, Member::handingOverAnother);
             }
             heirs.set(pairs[i], pairs[i + 1]);
             if (standbys.get(pairs[i]) != 0) {

@@ -49,12 +49,14 @@ public record Fitness(
         // The boxes of a pool that is cut off say so a moment apart. Those that have yet to must not be given its
         // slots.
         List<Member> onTime = all.stream().filter(going.or(overdue).negate()).toList();
-        List<Member> well = onTime.stream().filter(sound).toList();
+        List<Member> able = onTime.stream().filter(member -> !member.isStuck()).toList();
+        List<Member> well = able.stream().filter(sound).toList();
         List<Member> fit = outsidePoolsOf(unreachable, well, all);
         List<List<Member>> ranks = List.of(
                 fit,
                 well,
-                onTime.stream().filter(staying.and(unreachable.negate())).toList(),
+                able.stream().filter(staying.and(unreachable.negate())).toList(),
+                able.stream().filter(staying).toList(),
                 onTime.stream().filter(staying).toList(),
                 onTime);
         List<Member> lastResort =

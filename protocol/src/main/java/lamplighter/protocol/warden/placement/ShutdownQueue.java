@@ -1,10 +1,10 @@
 package lamplighter.protocol.warden.placement;
 
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
@@ -22,51 +22,33 @@ public final class ShutdownQueue {
         List<Member> draining = roster.members().stream()
                 .filter(member -> member.state() == BoxState.DRAINING)
                 .toList();
-        if (draining.size() < 2 || !hasQueue(roster)) {
+        if (draining.size() < 2) {
             return Set.of();
         }
         int[] loads = Shares.byIndex(roster);
-        var emptiedFirst = Comparator.<Member>comparingInt(member -> loads[roster.indexOf(member.number())]);
+        ToIntFunction<Member> load = member -> loads[roster.indexOf(member.number())];
+        var begunFirst = Comparator.<Member, Boolean>comparing(member -> member.handingOver() == 0)
+                .thenComparingInt(load);
         var queued = new HashSet<Integer>();
-        double most = weightAtOnce(roster);
-        double ahead = 0;
-        int place = 0;
-        for (Member member : draining.stream().sorted(emptiedFirst).toList()) {
-            // Boxes may hold far more than their weight's share. But the lightest go first, so none ahead held more
-            // than this one.
-            long slotsAhead = (long) place++ * loads[roster.indexOf(member.number())];
-            if (ahead >= most || slotsAhead >= roster.timings().spareRate()) {
+        int slotsAhead = 0;
+        for (Member member : draining.stream().sorted(begunFirst).toList()) {
+            if (slotsAhead >= slotsAtOnce(roster)) {
                 queued.add(member.number());
             }
-            ahead += member.profile().weight();
+            slotsAhead += member.handingOver() + load.applyAsInt(member);
         }
         return queued;
     }
 
     /** Until the roster shows that this member drains, it may not show how many others do. */
     public static boolean mustWait(Roster roster, Member member) {
-        return hasQueue(roster)
+        return roster.members().size() > 1
+                && roster.slots() > slotsAtOnce(roster)
                 && (member.state() != BoxState.DRAINING || queued(roster).contains(member.number()));
     }
 
-    /** Whether a member may have to wait, if they all drain. */
-    private static boolean hasQueue(Roster roster) {
-        DoubleSummaryStatistics weights = weights(roster);
-        return weights.getCount() > 1 && weights.getSum() - weights.getMin() >= weightAtOnce(roster);
-    }
-
-    /**
-     * That of the holders of as many slots as there are spare requests a second. A brown-out moves those in about 15 s.
-     * Weights stand for slots, since the roster does not say what an emptied box has yet to release.
-     */
-    private static double weightAtOnce(Roster roster) {
-        double share = roster.timings().spareRate() / Math.max(1, roster.slots());
-        return share * weights(roster).getSum();
-    }
-
-    private static DoubleSummaryStatistics weights(Roster roster) {
-        return roster.members().stream()
-                .mapToDouble(member -> member.profile().weight())
-                .summaryStatistics();
+    /** As many as there are spare requests a second. A brown-out moves those in about 15 s. */
+    private static double slotsAtOnce(Roster roster) {
+        return roster.timings().spareRate();
     }
 }

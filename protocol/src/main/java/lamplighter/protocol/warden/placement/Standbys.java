@@ -137,7 +137,11 @@ public final class Standbys {
         Member standby = roster.member(roster.standbyNumber(slot));
         return roster.members().size() > 1
                 && heir != null
-                && heir.state() == BoxState.UNWELL
-                && (standby == null || standbyLeaves || standby.state() == BoxState.UNWELL);
+                && isUnwell(heir)
+                && (standby == null || standbyLeaves || isUnwell(standby));
+    }
+
+    private static boolean isUnwell(Member member) {
+        return member.state() == BoxState.UNWELL || member.isStuck();
     }
 }

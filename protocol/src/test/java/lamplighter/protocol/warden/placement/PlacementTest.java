@@ -22,7 +22,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementTest {
     @Property(tries = 100)
@@ -124,7 +123,6 @@ class PlacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/F222-heavy-boxes-stop-all-at-once.md", withExceptions = Gap.class)
     void aLighterBoxWaitsForFullOnesThatWereStoppedJustBeforeIt() {
         Roster roster = placed(8, 8192, number -> number <= 3 ? 3 : 1)
                 .next(joining(IntStream.rangeClosed(9, 40)
@@ -138,13 +136,7 @@ class PlacementTest {
 
         Roster after = first.next(stating(BoxState.DRAINING, List.of(first.member(4))));
 
-        if (!ShutdownQueue.mustWait(after, after.member(4))) {
-            throw new Gap();
-        }
-    }
-
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
+        assertThat(ShutdownQueue.mustWait(after, after.member(4))).isTrue();
     }
 
     @Test

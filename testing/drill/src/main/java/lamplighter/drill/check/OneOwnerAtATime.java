@@ -66,7 +66,7 @@ final class OneOwnerAtATime extends Checker {
             Tenure next = tenure.next();
             if (next != null) {
                 require(
-                        tenure.isReleased() || tenure.owner().sealedAt() <= next.claimedAt(),
+                        tenure.isReleased() || tenure.endedInBeatAt() <= next.claimedAt(),
                         next.claimedAt(),
                         "%s took slot %d from %s, which had neither released it nor been sealed",
                         next.owner().name(),

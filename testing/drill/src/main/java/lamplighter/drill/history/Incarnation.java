@@ -1,11 +1,14 @@
 package lamplighter.drill.history;
 
+import java.util.HashMap;
+import java.util.Map;
 import lamplighter.drill.record.StoreWrite;
 import lamplighter.drill.record.Time;
 
 /** One run of an agent, as the store saw it. What has not happened is at {@code Time.NEVER}. */
 public final class Incarnation {
     private final long firstBeatAt;
+    private final Map<Map.Entry<Integer, Long>, Long> disownedAt = new HashMap<>();
     private StoreWrite.Beat lastBeat;
     private long lastBeatAt;
     private long sealedAt = Time.NEVER;
@@ -31,7 +34,13 @@ public final class Incarnation {
         } else if (!beat.evicted()) {
             lastBeat = beat;
             lastBeatAt = write.at();
+            write.disowned().forEach(tenure -> disownedAt.putIfAbsent(tenure, write.at()));
         }
+    }
+
+    /** When its beat first gave up that slot at that generation. */
+    long disownedAt(int slot, long generation) {
+        return disownedAt.getOrDefault(Map.entry(slot, generation), Time.NEVER);
     }
 
     void leftRoster(long at) {

@@ -72,8 +72,13 @@ public final class Tenure {
         return Math.min(releasedAt, nextClaimAt());
     }
 
-    /** When the owner was allowed to serve: a seal ends that even before the binding changes. */
+    /** When a write of the owner's beat ended it: a seal, or a release through the beat. */
+    public long endedInBeatAt() {
+        return Math.min(owner.sealedAt(), owner.disownedAt(slot, generation));
+    }
+
+    /** When the owner was allowed to serve: its beat can end that even before the binding changes. */
     public Span mayServe() {
-        return new Span(claimedAt, Math.min(boundUntil(), owner.sealedAt()));
+        return new Span(claimedAt, Math.min(boundUntil(), endedInBeatAt()));
     }
 }

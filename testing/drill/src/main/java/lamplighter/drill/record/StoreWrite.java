@@ -120,6 +120,14 @@ public record StoreWrite(
         return binding.matches() ? Integer.parseInt(binding.group(1)) : -1;
     }
 
+    /** The slots that a stored beat gives up, each with its generation. */
+    public List<Map.Entry<Integer, Long>> disowned() {
+        return body.at("/load/trouble/disowned").properties().stream()
+                .map(slot -> Map.entry(
+                        Integer.parseInt(slot.getKey()), slot.getValue().asLong()))
+                .toList();
+    }
+
     /** The beat that it stored, if any. */
     public @Nullable Beat beat() {
         String box = applied() && body.has("incarnation") ? beatOf() : null;

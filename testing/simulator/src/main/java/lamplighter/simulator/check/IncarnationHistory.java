@@ -1,7 +1,11 @@
 package lamplighter.simulator.check;
 
+import java.util.HashMap;
+import java.util.Map;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.WitnessTerm;
+import lamplighter.protocol.state.roster.WriteTrouble;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.kernel.Timeline;
 
@@ -9,6 +13,7 @@ import lamplighter.simulator.kernel.Timeline;
 public final class IncarnationHistory {
     private final Agent agent;
     private final long bornAt;
+    private final Map<Map.Entry<Integer, Long>, Long> disownedAt = new HashMap<>();
     private Beat lastBeat;
     private long lastBeatAt;
     private long statedUntil;
@@ -69,6 +74,15 @@ public final class IncarnationHistory {
         return statedUntil;
     }
 
+    /** When a stored beat first gave that tenure up, or the end of time. */
+    long disownedAt(Binding binding) {
+        return disownedAt.getOrDefault(Map.entry(binding.slot(), binding.generation()), Long.MAX_VALUE);
+    }
+
+    boolean hasDisownedAny() {
+        return !disownedAt.isEmpty();
+    }
+
     long bornAt() {
         return bornAt;
     }
@@ -90,6 +104,10 @@ public final class IncarnationHistory {
     void beat(Beat beat, long now) {
         lastBeat = beat;
         lastBeatAt = now;
+        WriteTrouble trouble = beat.load().trouble();
+        if (trouble != null) {
+            trouble.disowned().forEach((slot, generation) -> disownedAt.putIfAbsent(Map.entry(slot, generation), now));
+        }
         statedUntil = Math.max(statedUntil, now + shortestLease());
     }
 

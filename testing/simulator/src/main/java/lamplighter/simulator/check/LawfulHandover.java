@@ -9,7 +9,7 @@ import lamplighter.simulator.store.Uplink;
 
 /**
  * A saved binding stands, unrenewed, for as long as its owner does (rules 4 and 9). It changes hands only once the owner
- * has released it, been sealed or left the roster, and only by the new owner's own write. A recovery releases the slots of the
+ * has released it, in the binding or through its beat,, been sealed or left the roster, and only by the new owner's own write. A recovery releases the slots of the
  * fleet that it has halted, and {@link OneServer} sees that their owners have stopped.
  */
 final class LawfulHandover extends Checker {
@@ -51,12 +51,18 @@ final class LawfulHandover extends Checker {
         if (from != null
                 && !byOwner
                 && !byRecovery
+                && !wasDisowned(before)
                 && isMember(from)
                 && !isSealed(from)
                 && !history.harm().toRoster()) {
             throw broken("%s took slot %d from %s/%s, which is in the roster, unsealed, and has not released it"
                     .formatted(writer, before.slot(), from.box(), from.incarnation()));
         }
+    }
+
+    private boolean wasDisowned(Binding binding) {
+        IncarnationHistory life = history.ownerIn(binding);
+        return life != null && life.disownedAt(binding) <= now();
     }
 
     private boolean isFrom(Uplink writer, Owner owner) {

@@ -67,12 +67,17 @@ final class ReboundIn60 extends Checker {
         for (int slot = 0; slot < Math.min(owners.length, history.roster().slots()); slot++) {
             IncarnationHistory owner = owners[slot];
             if (changedAt[slot] <= overdue
-                    && (owner == null || owner.silentSince() <= overdue)
+                    && (owner == null || orphanedAt(owner, slot) <= overdue)
                     && wasReadable(Binding.key(slot), overdue)) {
                 demandRebinding(slot, overdue);
                 return;
             }
         }
+    }
+
+    private long orphanedAt(IncarnationHistory owner, int slot) {
+        Binding binding = owner.hasDisownedAny() ? history.binding(slot) : null;
+        return Math.min(owner.silentSince(), binding == null ? Long.MAX_VALUE : owner.disownedAt(binding));
     }
 
     private boolean wasReadable(String key, long since) {
@@ -91,7 +96,7 @@ final class ReboundIn60 extends Checker {
                     && wasReadable(Beat.key(box.name()), overdue)
                     && !history.roster().drained().contains(box.name())
                     && lastDrained.getOrDefault(box.name(), 0L) <= overdue) {
-                long since = Math.max(changedAt[slot], owner == null ? 0 : owner.silentSince());
+                long since = Math.max(changedAt[slot], owner == null ? 0 : orphanedAt(owner, slot));
                 Member heir = history.roster().heir(slot);
                 missed.accept(broken(
                         "slot %d, last held by %s, has been an orphan for %s s, though %s could have taken it; its heir is %s"

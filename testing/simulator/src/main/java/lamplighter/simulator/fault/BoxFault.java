@@ -127,8 +127,16 @@ public enum BoxFault implements Fault {
                                 schedule.faultLength(1, 60));
             case BINDINGS_UNWRITABLE -> {
                 Duration faultLength = schedule.faultLength(5, 200);
-                (random.nextBoolean() ? schedule.pool() : oneOrAll(schedule))
-                        .forEach(box -> box.uplink().delayRequests("put apps/", Duration.ofDays(1), faultLength));
+                // Its form follows from its length, so that a seed's other draws do not depend on it.
+                int form = (int) (faultLength.toMillis() % 6);
+                (random.nextBoolean() ? schedule.pool() : oneOrAll(schedule)).forEach(box -> {
+                    switch (form) {
+                        case 0 -> box.uplink().throttle("put apps/", faultLength);
+                        case 1 -> box.uplink().delayReplies("put apps/", Duration.ofDays(1), faultLength);
+                        case 2 -> box.uplink().delayRequests("put apps/", Duration.ofSeconds(25), faultLength);
+                        default -> box.uplink().delayRequests("put apps/", Duration.ofDays(1), faultLength);
+                    }
+                });
             }
             case CUT_EDGES -> schedule.box().isolate(schedule.faultLength(0.5, 120));
             case CUT_EVERYTHING -> {

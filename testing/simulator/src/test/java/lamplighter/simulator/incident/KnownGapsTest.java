@@ -170,45 +170,6 @@ class KnownGapsTest extends Incident {
         demand(get() instanceof Answer.Served, "reads are served through an outage");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F243-unanswered-claim-keeps-a-slot-dark.md", withExceptions = Gap.class)
-    void aClaimThatLandsUnansweredIsServedThoughItsBoxCannotReadItBack() {
-        open(3, 1);
-        BoxMachine dead = owner();
-        allBut(dead).forEach(box -> box.uplink().delayReplies("put apps/", LOST, seconds(12)));
-        dead.powerOff();
-        runUntilShopLeaves(dead);
-        owner().uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
-        owner().uplink().delayRequests("get apps/", FOR_GOOD, FOR_GOOD);
-
-        demand(within(50, () -> allBut(dead).stream().anyMatch(this::serves)), "an orphan is served within 60 s");
-    }
-
-    /** An app that has gone to sleep is not woken while its commit is unsettled. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F249-hanging-commit-keeps-an-app-dark.md", withExceptions = Gap.class)
-    void aSlotLeavesABoxWhoseCommitHangs() {
-        open(3, 1);
-        BoxMachine stuck = owner();
-        stuck.uplink().delayRequests("put apps/", FOR_GOOD, FOR_GOOD);
-        post();
-        assertThat(count(AppTenure.Commit.UNKNOWN)).isOne();
-
-        demand(within(60, () -> allBut(stuck).stream().anyMatch(this::serves)), "a box that can serve it does");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F139-throttled-prefix-ends-a-box.md", withExceptions = Gap.class)
-    void aSlotLeavesABoxWhoseReleaseAloneIsThrottled() {
-        open(3, 1);
-        BoxMachine stuck = owner();
-        stuck.uplink().throttle("put apps/", FOR_GOOD);
-        fleet.operator().drain(stuck.name());
-        runUntil(() -> !serves(stuck));
-
-        demand(within(120, () -> fleet.boxes().stream().anyMatch(this::serves)), "some box serves it again");
-    }
-
     /** A warden of 0.4.0 clears them, and they are named again. */
     @Test
     @ExpectedToFail(value = "journal/bugs/F259-mixed-wardens-flip-standbys.md", withExceptions = Gap.class)

@@ -1,0 +1,170 @@
+package lamplighter.protocol.agent.slots;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.BucketHealth;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.StatePage;
+import lamplighter.protocol.state.cluster.Deadlines;
+import lamplighter.protocol.state.roster.Member;
+
+/**
+ * Finds out whether this box can read and write bindings. It tests that when a call of its own hangs, and also while the roster
+ * shows another box to be <em>stuck</em>: a box that has nothing to write cannot otherwise know that it shares the fault.
+ *
+ * <p>A test makes a commit's three kinds of call, for a slot that cannot exist. Its writes expect a version that was never stored, so
+ * a refusal is a pass, and nothing is changed.
+ */
+final class BindingAccess {
+    private enum Call {
+        WRITE_BINDING,
+        READ_BINDING,
+        WRITE_PAGE
+    }
+
+    private static final int NO_SLOT = Integer.MAX_VALUE;
+
+    /** As large as a full binding, since a path may lose only large packets. */
+    private static final byte[] BODY = new byte[8 << 10];
+
+    private static final ETag NO_VERSION = ETag.usualFor(BODY);
+
+    /** Fewer may all fail by chance, in a brown-out. */
+    private static final int TRIES = 8;
+
+    private static final Duration LATER_TRIES = Duration.ofSeconds(2);
+    private static final Duration LEAST_GAP = Duration.ofSeconds(5);
+
+    /** Of the spare rate, for the whole fleet's first tests and for its later ones. */
+    private static final double FIRST_SHARE = 0.2;
+
+    private static final double LATER_SHARE = 0.03;
+
+    private final OwnershipContext ownership;
+    private final Context context;
+    private final Runnable beatSoon;
+    private Scheduler.Timer next = Scheduler.Timer.NONE;
+    private LocalTick passedAt = LocalTick.LONG_AGO;
+    private boolean anyIsStuck;
+    private boolean testing;
+    private boolean proven;
+    private boolean stuck;
+    private long answered;
+    private int tries;
+
+    BindingAccess(OwnershipContext ownership, Runnable beatSoon) {
+        this.ownership = ownership;
+        this.context = ownership.context();
+        this.beatSoon = beatSoon;
+    }
+
+    boolean isStuck() {
+        return stuck;
+    }
+
+    /** Whether it has passed a test since a box became stuck, and goes on passing them. */
+    boolean isProven() {
+        return proven && tries <= 2;
+    }
+
+    void rosterChanged() {
+        boolean before = anyIsStuck;
+        anyIsStuck = ownership.roster().members().stream().anyMatch(Member::isStuck);
+        proven &= anyIsStuck;
+        if (anyIsStuck != before && !testing) {
+            next.cancel();
+            if (anyIsStuck) {
+                next = context.after(
+                        Spans.times(forTheFleet(FIRST_SHARE), context.random().nextDouble()), this::test);
+            }
+        }
+    }
+
+    /**
+     * @param hanging whether one of this box's calls for a binding hangs
+     * @param beatsSteadySince since when no beat has had to wait out an outage
+     */
+    void beatLanded(boolean hanging, LocalTick beatsSteadySince) {
+        if (hanging && !testing && context.elapsed(passedAt, LEAST_GAP)) {
+            test();
+        } else if (!stuck
+                && tries >= TRIES * patience()
+                && context.elapsed(
+                        beatsSteadySince, context.bucketHealth().resendAfter().multipliedBy(TRIES))) {
+            stuck = true;
+            proven = false;
+            beatSoon.run();
+        }
+    }
+
+    /** How many times as long a call must fail to show anything. A bucket that also throttles beats is only busy, as a rule. */
+    int patience() {
+        BucketHealth health = context.bucketHealth();
+        return health.throttling(context.now())
+                        && !context.elapsed(health.refusedWrites().failedAt(), Deadlines.REBOUND)
+                ? 3
+                : 1;
+    }
+
+    private Duration forTheFleet(double shareOfSpare) {
+        return ownership
+                .budget()
+                .timeFor(Call.values().length * ownership.roster().members().size() / shareOfSpare);
+    }
+
+    private void test() {
+        next.cancel();
+        testing = true;
+        attempt(Call.WRITE_BINDING);
+    }
+
+    private void attempt(Call call) {
+        if (++tries == TRIES) {
+            beatSoon.run(); // Only a beat can show that the rest of the bucket works.
+        }
+        Duration gap = context.bucketHealth().resendAfter();
+        next = context.after(tries < TRIES ? gap : Spans.max(gap, LATER_TRIES), () -> attempt(call));
+        long before = answered;
+        send(call, result -> {
+            if (answered == before && !(result instanceof Failure)) {
+                answered++;
+                tries = 0;
+                next.cancel();
+                switch (call) {
+                    case WRITE_BINDING -> attempt(Call.READ_BINDING);
+                    case READ_BINDING -> attempt(Call.WRITE_PAGE);
+                    case WRITE_PAGE -> passed();
+                }
+            }
+        });
+    }
+
+    private void send(Call call, Consumer<Object> reply) {
+        String key = call == Call.WRITE_PAGE ? StatePage.prefix(NO_SLOT) + "none" : Binding.key(NO_SLOT);
+        if (call == Call.READ_BINDING) {
+            context.bucket().get(key, null, reply::accept);
+        } else {
+            context.bucket().put(new Write(key, NO_VERSION, BODY), reply::accept);
+        }
+    }
+
+    private void passed() {
+        if (stuck) {
+            beatSoon.run();
+        }
+        testing = false;
+        stuck = false;
+        proven = anyIsStuck;
+        passedAt = context.now();
+        if (anyIsStuck) {
+            next = context.after(Spans.max(LEAST_GAP, forTheFleet(LATER_SHARE)), this::test);
+        }
+    }
+}
