@@ -6,11 +6,10 @@ hostnames_of() {
   awk -F, -v app="$1" '$2 == app { print $1 }' "$dir/hostnames.csv"
 }
 
-nginx_config() {
-  local app address envelope
+nginx_basics() {
   cat <<EOF
 daemon off;
-pid $dir/nginx.pid;
+pid $dir/nginx-$1.pid;
 error_log stderr;
 worker_processes $threads;
 events { worker_connections 16384; }
@@ -24,18 +23,26 @@ http {
   proxy_buffer_size 64k;
   proxy_buffers 4 64k;
   client_body_buffer_size 64k;
+EOF
+}
+
+# nginx_config PORT ROUTES
+nginx_config() {
+  local app address envelope
+  cat <<EOF
+$(nginx_basics "$1")
   map_hash_max_size 4194304;
   map_hash_bucket_size 256;
   map \$host \$app {
 $(awk -F, 'NR > 1 { print $1, $2 ";" }' "$dir/hostnames.csv")
   }
   map \$app \$box {
-$(while read -r app address envelope; do echo "$app box${address#*:};"; done <"$dir/routes")
+$(while read -r app address envelope; do echo "$app box${address#*:};"; done <"$2")
   }
   map \$app \$envelope {
-$(while read -r app address envelope; do echo "$app \"$envelope\";"; done <"$dir/routes")
+$(while read -r app address envelope; do echo "$app \"$envelope\";"; done <"$2")
   }
-$(cut -d' ' -f2 "$dir/routes" | sort -u | while read -r address; do
+$(cut -d' ' -f2 "$2" | sort -u | while read -r address; do
     echo "upstream box${address#*:} { server $address; keepalive 256; keepalive_requests 1000000000; }"
   done)
   server {
@@ -55,6 +62,73 @@ $(cut -d' ' -f2 "$dir/routes" | sort -u | while read -r address; do
     }
   }
 }
+EOF
+}
+
+# nginx_box_config PORT APP_PORT
+nginx_box_config() {
+  cat <<EOF
+$(nginx_basics "$1")
+  upstream app { server 127.0.0.1:$2; keepalive 256; keepalive_requests 1000000000; }
+  server {
+    listen 127.0.0.1:$1 ssl reuseport;
+    ssl_protocols TLSv1.3;
+    ssl_certificate $dir/peer.crt;
+    ssl_certificate_key $dir/peer.key;
+    ssl_verify_client optional_no_ca;
+    location / {
+      proxy_pass http://app;
+      proxy_http_version 1.1;
+      proxy_set_header Connection "";
+      proxy_set_header Host \$http_host;
+      proxy_set_header Lamplighter-Route "";
+    }
+  }
+}
+EOF
+}
+
+haproxy_basics() {
+  cat <<EOF
+global
+  nbthread $threads
+  maxconn 4000
+defaults
+  mode http
+  http-reuse always
+  timeout connect 5s
+  timeout client 150s
+  timeout server 60s
+EOF
+}
+
+haproxy_config() {
+  awk -F, 'NR > 1 { print $1, $2 }' "$dir/hostnames.csv" >"$dir/apps.map"
+  awk '{ sub(/.*:/, "", $2); print $1, "box" $2 }' "$dir/routes" >"$dir/boxes.map"
+  cut -d' ' -f1,3- "$dir/routes" >"$dir/envelopes.map"
+  cat <<EOF
+$(haproxy_basics)
+frontend visitors
+  bind 127.0.0.1:$1
+  http-request set-var(txn.app) req.hdr(host),lower,map($dir/apps.map)
+  http-request set-header X-Forwarded-For %[src]
+  http-request set-header X-Forwarded-Host %[req.hdr(host)]
+  http-request set-header X-Forwarded-Proto http
+  http-request set-header Lamplighter-Route %[var(txn.app),map($dir/envelopes.map)]
+  use_backend %[var(txn.app),map($dir/boxes.map)]
+$(cut -d' ' -f2 "$dir/routes" | sort -u | while read -r address; do
+    printf 'backend box%s\n  server box %s ssl verify none crt %s\n' "${address#*:}" "$address" "$dir/peer.pem"
+  done)
+EOF
+}
+
+haproxy_box_config() {
+  cat <<EOF
+$(haproxy_basics)
+listen box
+  bind 127.0.0.1:$1 ssl crt $dir/peer.pem ca-file $dir/peer.crt verify required
+  http-request del-header Lamplighter-Route
+  server app 127.0.0.1:$2
 EOF
 }
 
