@@ -128,7 +128,7 @@ public final class BoxCommand implements Callable<Integer> {
                     options.apps.maxAwake,
                     options.machine().start(),
                     options.secrets.keys());
-            return options.wakes.host(launcher, runner.get(), traffic, metrics);
+            return options.wakes.host(launcher, runner.get(), traffic, metrics, options.uploads());
         };
     }
 

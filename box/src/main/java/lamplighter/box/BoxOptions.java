@@ -167,7 +167,9 @@ final class BoxOptions {
                         .allMatch(address -> address != null && address.isLoopbackAddress());
     }
 
-    private void makeDataFolder() {
+    Path uploads() { return data.resolve("uploads"); }
+
+ private void makeDataFolder() {
         try {
             Files.createDirectories(data);
         } catch (IOException e) {

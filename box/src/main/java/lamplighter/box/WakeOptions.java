@@ -1,5 +1,7 @@
 package lamplighter.box;
 
+import java.nio.file.Path;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -76,14 +78,14 @@ final class WakeOptions {
         return prepare == null ? null : AppOptions.program("--app-prepare", prepare);
     }
 
-    AppHost host(GuardedLauncher launcher, RunnerSettings runner, TrafficThread traffic, AppMetrics metrics)
+    AppHost host(GuardedLauncher launcher, RunnerSettings runner, TrafficThread traffic, AppMetrics metrics, Path uploads)
             throws IOException {
         Duration startTimeout = runner.startTimeout();
         var events = new AppLog(metrics);
         Preparer preparer = runner.prepares() ? new Preparer(launcher::prepare, prepareLead, traffic, events) : null;
         var starts = new StartQueue(launcher.machine(), maxStarts, traffic);
         return new AppHost(
-                HttpRun.startedBy(launcher, traffic),
+                HttpRun.startedBy(launcher, traffic, uploads),
                 starts,
                 preparer,
                 startTimeout,

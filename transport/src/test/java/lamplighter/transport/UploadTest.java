@@ -1,5 +1,9 @@
 package lamplighter.transport;
 
+import org.junit.jupiter.api.io.TempDir;
+
+import java.nio.file.Path;
+
 import static lamplighter.transport.RelayTest.GET;
 import static lamplighter.transport.RelayTest.OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,14 +56,14 @@ class UploadTest {
     }
 
     @Test
-    void anAppMayReadASpooledBodyForLongerThanTheEdgeWaitsForAReply() throws Exception {
+    void anAppMayReadASpooledBodyForLongerThanTheEdgeWaitsForAReply(@TempDir Path folder) throws Exception {
         try (var impatient = new Chain(Chain.limits(100, Long.MAX_VALUE, Duration.ofSeconds(5)));
                 var client = impatient.client()) {
-            impatient.onBox = exchange -> exchange.prepareBodyFor(impatient.app, () -> exchange.forward(impatient.app));
+            impatient.onBox = exchange -> exchange.gatherBody(folder, () -> exchange.forward(impatient.app));
             var sending = new FutureTask<>(() -> client.send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n"
                     + ("100000\n" + MEBIBYTE + "\n").repeat(48) + "0\n\n"));
             Thread.startVirtualThread(sending);
-            impatient.serve(OK); // The probe.
+            
 
             try (var app = impatient.accept()) {
                 app.head();

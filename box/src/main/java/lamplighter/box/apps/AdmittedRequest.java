@@ -68,10 +68,10 @@ final class AdmittedRequest extends AppRequest implements Observer {
     }
 
     /** May read all of its body for the app. Meanwhile a move waits for it, as for any upload. */
-    void prepareBodyFor(Upstream upstream) {
+    void prepareBody(ChunkedUploads uploads, Upstream app) {
         gathering = true;
         mayHaveLeftEdge = true;
-        exchange.prepareBodyFor(upstream, this::serveOnceAllowed);
+        uploads.prepare(this, app, this::serveOnceAllowed);
     }
 
     /** Its edge may no longer have the body, so it waits out a lapse here, for as long as that edge waits for a reply. */

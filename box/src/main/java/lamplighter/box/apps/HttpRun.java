@@ -1,5 +1,9 @@
 package lamplighter.box.apps;
 
+import java.net.InetSocketAddress;
+
+import java.nio.file.Path;
+
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ConnectTimeoutException;
@@ -16,7 +20,7 @@ import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.RunListener;
-import lamplighter.transport.http.AppServer;
+
 import lamplighter.transport.http.Upstream;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
@@ -33,21 +37,23 @@ public final class HttpRun implements AppRun, RunListener {
     private final RunTenure tenure;
     private final EventLoop loop;
     private final AppRun.Listener listener;
-    private int id;
+    private final ChunkedUploads uploads;
+ private int id;
     private @Nullable RunFate fate;
     private @Nullable Upstream upstream;
     private boolean hasListened;
     private boolean reuses;
-    private boolean gone;
+    private long runsUntil = System.nanoTime();
+ private boolean gone;
 
-    private HttpRun(Launcher launcher, RunTenure tenure, EventLoop loop, AppRun.Listener listener) {
-        this.launcher = launcher;
+    private HttpRun(Launcher launcher, RunTenure tenure, EventLoop loop, AppRun.Listener listener, ChunkedUploads uploads) { this.launcher = launcher;
         this.tenure = tenure;
         this.loop = loop;
-        this.listener = listener;
+        this.listener = listener; this.uploads = uploads;
     }
 
-    public static AppRun.Starter startedBy(Launcher launcher, TrafficThread traffic) {
+    /** @param uploads where bodies that come in chunks wait; null if every run is known to read chunks */
+ public static AppRun.Starter startedBy(Launcher launcher, TrafficThread traffic, @Nullable Path uploads) {
         return new AppRun.Starter() {
             @Override
             public boolean takesTime() {
@@ -61,7 +67,7 @@ public final class HttpRun implements AppRun, RunListener {
 
             @Override
             public @Nullable AppRun start(RunTenure tenure, AppRun.Listener listener) {
-                var run = new HttpRun(launcher, tenure, traffic.loop(), listener);
+                var run = new HttpRun(launcher, tenure, traffic.loop(), listener, new ChunkedUploads(uploads));
                 OptionalInt launched = launcher.launch(tenure, run);
                 if (launched.isEmpty()) {
                     return null;
@@ -80,11 +86,23 @@ public final class HttpRun implements AppRun, RunListener {
 
     @Override
     public void started(int run, String address) {
-        upstream = Upstream.app(Integer.toString(id), address, this::stillListens, launcher.checkFor(id, address));
-        if (reuses) {
-            upstream.requireServer().allowReuse();
-        }
+        Upstream.Check own = launcher.checkFor(id, address);
+        upstream = Upstream.app(Integer.toString(id), address, (client, verdict) -> check(own, client, verdict), this::mayReuse);
         listener.started();
+    }
+
+    /** A request may wait long for its connection, and the port pass to another program meanwhile. */
+    private void check(Upstream.@Nullable Check own, InetSocketAddress client, Consumer<Boolean> verdict) {
+        if (own == null || gone) {
+            verdict.accept(!gone && launcher.listenerIsUnchanged(id));
+        } else {
+            own.run(client, verdict);
+        }
+    }
+
+    /** Not if the run may be frozen before it reads: at a thaw, a server's idle timer fires first. */
+    private boolean mayReuse() {
+        return reuses && System.nanoTime() - runsUntil < 0;
     }
 
     @Override
@@ -128,12 +146,10 @@ public final class HttpRun implements AppRun, RunListener {
     public void serve(AppRequest admitted) {
         var request = (AdmittedRequest) admitted;
         Upstream app = requireNonNull(upstream);
-        AppServer server = app.requireServer();
-        // Many servers, and frameworks behind others, take a body with no length for an empty one.
-        if (request.exchange().lacksLength() && !launcher.readsChunks() && !server.isNode()) {
-            request.prepareBodyFor(app);
+        if (request.exchange().lacksLength() && !uploads.mayStream()) {
+            request.prepareBody(uploads, app);
         } else {
-            server.runsFor(request.leaseLeft().minus(Lease.FREEZE_LEAD).minus(TIME_TO_READ));
+            runsUntil = System.nanoTime() + request.leaseLeft().minus(Lease.FREEZE_LEAD).minus(TIME_TO_READ).toNanos();
             if (tenure.generation() > tenure.firstGeneration()) {
                 request.exchange().request().headers().set(GENERATION_HEADER, tenure.generation());
             }
@@ -143,7 +159,7 @@ public final class HttpRun implements AppRun, RunListener {
 
     @Override
     public Timer probe(String path, @Nullable AppRequest like, IntConsumer answered) {
-        return new HttpProbe(
+        return HttpProbe.status(
                 loop, requireNonNull(upstream), launcher.keyFor(id), path, (AdmittedRequest) like, answered);
     }
 

@@ -49,10 +49,7 @@ public interface Launcher {
         then.run();
     }
 
-    /** Whether every run is known to read a request's body that comes in chunks. */
-    default boolean readsChunks() {
-        return false;
-    }
+    
 
     /** As {@link AppRun#usage}. */
     default RunUsage usage(int run) {

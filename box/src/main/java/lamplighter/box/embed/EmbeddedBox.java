@@ -318,7 +318,7 @@ public final class EmbeddedBox implements AutoCloseable {
                     traffic,
                     watch,
                     (metrics, _) -> new AppHost(
-                            HttpRun.startedBy(launcher, traffic),
+                            HttpRun.startedBy(launcher, traffic, null),
                             new StartQueue(coresOf(machine), traffic),
                             prepare == null
                                     ? null

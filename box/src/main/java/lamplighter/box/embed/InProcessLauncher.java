@@ -137,10 +137,7 @@ final class InProcessLauncher implements Launcher {
         return MAX_AWAKE;
     }
 
-    @Override
-    public boolean readsChunks() {
-        return true;
-    }
+    
 
     @Override
     public String keyFor(int run) {

@@ -1,5 +1,7 @@
 package lamplighter.box.apps;
 
+import java.nio.file.Path;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -60,6 +62,7 @@ final class AppFixture implements Launcher, AutoCloseable {
 
     // Set before open().
     int maxAwake = 100;
+ Path uploads;
     int cores = 100;
     int maxRequests = 1000;
     Duration startTimeout = LONG;
@@ -73,7 +76,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     volatile long generation = 5;
     volatile String hostname = "www.test";
     volatile double idleCores;
-    volatile boolean readsChunks;
+    
     volatile Upstream.Check check;
     volatile boolean listensAtOnce = true;
     volatile boolean holdsBack;
@@ -186,7 +189,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     AppFixture open() throws IOException {
         var metrics = new AppMetrics(new PrometheusRegistry());
         var host = new AppHost(
-                HttpRun.startedBy(this, traffic),
+                HttpRun.startedBy(this, traffic, uploads),
                 new StartQueue(machine, traffic),
                 prepare == null ? null : new Preparer(prepare, prepareLead, traffic, new AppLog(metrics)),
                 startTimeout,
@@ -275,10 +278,7 @@ final class AppFixture implements Launcher, AutoCloseable {
         return check;
     }
 
-    @Override
-    public boolean readsChunks() {
-        return readsChunks;
-    }
+    
 
     @Override
     public void stop(int run) {

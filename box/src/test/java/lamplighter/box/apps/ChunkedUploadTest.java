@@ -1,5 +1,13 @@
 package lamplighter.box.apps;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
+import java.nio.file.Path;
+
+import org.junit.jupiter.api.io.TempDir;
+
+import org.junit.jupiter.api.BeforeEach;
+
 import static java.time.Duration.ofMillis;
 import static lamplighter.box.Eventually.eventually;
 import static lamplighter.box.apps.AppFixture.assertStillWaiting;
@@ -26,11 +34,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class ChunkedUploadTest {
     @AutoClose
-    private final AppFixture fixture = new AppFixture().open();
+    private final AppFixture fixture = new AppFixture();
 
     private final SubmissionPublisher<ByteBuffer> body = new SubmissionPublisher<>();
 
-    ChunkedUploadTest() throws IOException {}
+    @BeforeEach
+ void open(@TempDir Path data) throws IOException { fixture.uploads = data.resolve("uploads"); fixture.open(); }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 32_769, 100_000, 20_000_000})
@@ -52,11 +61,17 @@ class ChunkedUploadTest {
 
     @Test
     void itStreamsToAnAppThatIsKnownToReadChunks() throws Exception {
-        fixture.readsChunks = true;
+        fixture.uploads = null; fixture.open();
 
         var _ = beginUpload();
 
         assertThat(fixture.nextOpen().getRequestBody().readNBytes(90_000)).hasSize(90_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"417 No|Keep-Alive: timeout=5, true", "200 OK|Keep-Alive: timeout=5, false", "417 No|Connection: close, false", "417 No|Server: Apache|Keep-Alive: timeout=5, false"})
+    void onlyNodesAnswerShowsThatARunReadsChunks(String head, boolean reads) {
+        assertThat(ChunkedUploads.isNodes("HTTP/1.1 " + head.replace("|", "\r\n") + "\r\n")).isEqualTo(reads);
     }
 
     @Test

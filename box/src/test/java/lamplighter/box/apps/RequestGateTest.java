@@ -88,7 +88,7 @@ class RequestGateTest {
         };
         open(
                 new AppHost(
-                        HttpRun.startedBy(launcher, traffic),
+                        HttpRun.startedBy(launcher, traffic, null),
                         new StartQueue(() -> 1, traffic),
                         null,
                         LONG,

@@ -21,20 +21,19 @@ class UploadIT {
     @Test
     void aChunkedUploadIsRefusedWhileItCannotBeKeptAndThenReachesPythonWhole(@TempDir Path dir) throws Exception {
         var probe = new Probe(dir);
-        Path temporary = Files.createDirectory(dir.resolve("temporary"));
+        
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("hosts", "add", APP);
-            cluster.boxUnder(
-                    List.of("env", "LAMPLIGHTER_JAVA_OPTS=-Djava.io.tmpdir=" + temporary), "a", probe.boxFlags());
+            cluster.box("a", probe.boxFlags());
             Daemon edge = cluster.edge("e");
             edge.served(APP);
 
-            Path away = Files.move(temporary, dir.resolve("away"));
+            Path inTheWay = Files.createFile(dir.resolve("a/uploads"));
             try (var client = upload(edge)) {
                 assertThat(client.readThrough("\r\n\r\n")).contains(" 503 ", "Lamplighter-Refused: overloaded");
             }
 
-            Files.move(away, temporary);
+            Files.delete(inTheWay);
             try (var client = upload(edge)) {
                 assertThat(client.readThrough("\r\n\r\n")).contains(" 200 ");
                 byte[] digest = MessageDigest.getInstance("SHA-256").digest(BODY.getBytes(US_ASCII));

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * request if nothing was written, or if a box answered with a refusal. Every other failure may have reached an app.
  *
  * <p>A connection carries another request only if both ends surely agree where the last exchange ended. A box and an edge
- * do. An app may leave a body unread, write past its reply or close unannounced, each too late to be seen, so it must prove it.
+ * do. An app may leave a body unread, write past its reply or close unannounced, each too late to be seen, so its owner must vouch for it.
  */
 final class Attempt {
     private static final int AGE_PER_DIAL_DELAY = 16;
@@ -55,8 +55,7 @@ final class Attempt {
     private boolean borrowed;
     private @Nullable HttpResponse headAlone;
     private boolean reusable;
-    private boolean endsExactly;
-    private Duration promise = Duration.ZERO;
+    
     private boolean endsByClosing;
     private boolean resetEndsReply;
 
@@ -113,9 +112,7 @@ final class Attempt {
         return exchange.app();
     }
 
-    String host() {
-        return exchange.host();
-    }
+    
 
     /** A request that has been held can wait a little longer for a busy connection, which spares a handshake. */
     long dialDelayLeft(long now) {
@@ -196,12 +193,7 @@ final class Attempt {
             return;
         }
 
-        reusable = isTrustedToKeep() ? HttpUtil.isKeepAlive(head) : AppServer.promisesToKeep(head);
-        if (!upstream.isBox() && status >= 200) {
-            upstream.requireServer().replied(head);
-            promise = AppServer.promise(head);
-            endsExactly = ReplyDecoder.mayHaveBody(isHead(), head) && AppServer.endsExactly(head);
-        }
+        reusable = HttpUtil.isKeepAlive(head);
         // An app's request is committed once it is sent, so only a box is ever believed here.
         String reason = upload.isCommitted() ? null : Answers.refusalIn(head);
         if (reason != null) {
@@ -332,18 +324,10 @@ final class Attempt {
             connection.closeGently();
         } else if (!replied) {
             connection.close();
-        } else if (!reusable || !upload.hasEnded() || !connection.isClean()) {
-            connection.retire();
-        } else if (isTrustedToKeep()) {
+        } else if (reusable && upload.hasEnded() && connection.isClean() && upstream.mayReuse()) {
             loop.acquirer().giveBack(connection);
-        } else if (endsExactly) {
-            loop.acquirer().giveBackIfLagging(connection, exchange.host());
         } else {
-            loop.acquirer().probeIfLagging(connection, exchange.host(), promise);
+            connection.retire();
         }
-    }
-
-    private boolean isTrustedToKeep() {
-        return upstream.isBox() || upstream.requireServer().allowsReuse();
     }
 }

@@ -23,8 +23,7 @@ final class ConnectionAcquirer {
     private static final int FIRST_DIALS = 2;
     private static final int MOST_DIALS = 16;
 
-    private static final int BUSY_APP_CONNECTIONS = 8;
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+    
     private static final int WAITERS_PER_CONNECTION = 16;
     /** Failed rounds of dials, with no attempt served between them, after which open connections are not waited for. */
     private static final int MOST_FAILURES = 4;
@@ -92,92 +91,7 @@ final class ConnectionAcquirer {
         shareRoomSoon();
     }
 
-    void giveBack(Outbound outbound) {
-        giveBack(outbound, System.nanoTime());
-    }
-
-    /** For a connection that an app has promised to keep, and that surely holds nothing. */
-    void giveBackIfLagging(Outbound outbound, String host) {
-        if (lags(outbound.upstream(), host)) {
-            giveBack(outbound);
-        } else {
-            outbound.retire();
-        }
-    }
-
-    /** For any other that an app has promised to keep for that long. It must also pass a {@link Probe}. */
-    void probeIfLagging(Outbound outbound, String host, Duration promise) {
-        if (!outbound.upstream().requireServer().mayBeNode() || !lags(outbound.upstream(), host)) {
-            outbound.retire();
-            return;
-        }
-        long sent = System.nanoTime();
-        // The answer may take a long turn of the app's loop, and its idle time begins at some moment before that
-        // arrives.
-        Duration slack = Spans.min(promise.minus(AppServer.LEAST_PROMISE), PROBE_TIMEOUT);
-        new Probe(outbound, slack.plus(loop.limits().upstreamIdle()), agreed -> {
-                    if (agreed) {
-                        giveBack(outbound, sent + Math.min(System.nanoTime() - sent, slack.toNanos()));
-                    }
-                })
-                .send(host);
-    }
-
-    /** After a reply. An app may close a kept connection as a request arrives, so it gets one only while new ones are too slow. */
-    private boolean lags(Upstream app, String host) {
-        if (connections.getOrDefault(app, 0) < BUSY_APP_CONNECTIONS) {
-            return false;
-        }
-        AcceptLag lag = app.requireServer().acceptLag;
-        long now = System.nanoTime();
-        if (lag.replied(now)) {
-            beginTrial(app, host);
-        }
-        return lag.lagsAt(now);
-    }
-
-    private void beginTrial(Upstream app, String host) {
-        identify(app, host, () -> {
-            app.requireServer().acceptLag.trialEnded();
-            loop.execute(() -> serve(app));
-        });
-    }
-
-    /** Counts a dial, unless it would only wait in the app's listen queue, where no kept connection can serve its request. */
-    private boolean takesDial(Upstream upstream, Line line) {
-        AppServer server = upstream.server();
-        long now = System.nanoTime();
-        if (server == null || !server.acceptLag.lagsAt(now)) {
-            return true;
-        }
-        if (server.acceptLag.beginTrial(now)) {
-            beginTrial(upstream, line.waiting.oldest().host());
-        }
-        return server.acceptLag.takesDial();
-    }
-
-    /** Has an app's server show what it is, on a connection of its own. Calls back whatever comes of it. */
-    void identify(Upstream app, String host, Runnable then) {
-        Future<Channel> dial = loop.dial(app, PROBE_TIMEOUT);
-        count(1);
-        dial.addListener(_ -> {
-            if (!dial.isSuccess()) {
-                closed();
-                then.run();
-                return;
-            }
-            var _ = dial.getNow().closeFuture().addListener(_ -> closed());
-            var outbound = new Outbound(dial.getNow(), app, pool, loop.limits());
-            new Probe(outbound, PROBE_TIMEOUT, _ -> {
-                        outbound.retire();
-                        then.run();
-                    })
-                    .send(host);
-        });
-    }
-
-    private void giveBack(Outbound outbound, long idleSince) {
-        outbound.giveBack(idleSince);
+    void giveBack(Outbound outbound) { outbound.giveBack();
         if (lines.containsKey(outbound.upstream())) {
             loop.execute(() -> serve(outbound.upstream())); // Not from within the read that ended its last reply.
         }
@@ -228,9 +142,7 @@ final class ConnectionAcquirer {
                 awaitingRoom.add(upstream);
                 break;
             }
-            if (!takesDial(upstream, line)) {
-                break;
-            }
+            
             line.dialing++;
             Future<Channel> dial = loop.dial(upstream, connectTimeout(upstream, line));
             count(1);

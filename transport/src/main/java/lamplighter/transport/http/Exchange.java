@@ -1,5 +1,7 @@
 package lamplighter.transport.http;
 
+import java.nio.file.Path;
+
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
@@ -175,24 +177,15 @@ public final class Exchange {
     }
 
     /**
-     * On a box, for a request that {@link #lacksLength}: calls back once the app has shown that it {@linkplain AppServer#isNode
-     * reads chunks}, or else once all of the body has been read, so that it has a length. In that case its edge cannot route
-     * the request again, and it is refused if there is no room for the body.
+     * On a box: calls back once all of the body has been read, so that it has a length. Its edge can then no longer route the
+     * request again. It is refused if the folder has no room for the body.
      */
-    public void prepareBodyFor(Upstream server, Runnable then) {
-        if (server.requireServer().mayBeNode()) {
-            loop.acquirer().identify(server, host(), () -> gatherUnlessNode(server, then));
-        } else {
-            gatherUnlessNode(server, then);
-        }
-    }
-
-    private void gatherUnlessNode(Upstream server, Runnable then) {
-        if (open && (server.requireServer().isNode() || !lacksLength())) {
+    public void gatherBody(Path folder, Runnable then) {
+        if (open && !lacksLength()) {
             then.run();
         } else if (open) {
             whenGathered = then;
-            upload.gatherIn(new Spool(loop, app, this::gathered, this::reject));
+            upload.gatherIn(new Spool(loop, folder, app, this::gathered, this::reject));
             askForBody();
         }
     }
@@ -468,9 +461,7 @@ public final class Exchange {
         return app;
     }
 
-    String host() {
-        return request.headers().get(HttpHeaderNames.HOST);
-    }
+    
 
     void replied() {
         observer.replied();

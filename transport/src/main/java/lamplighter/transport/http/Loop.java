@@ -91,7 +91,7 @@ final class Loop {
                 passed.setFailure(dial.cause());
                 return;
             }
-            app.verifyConnection((InetSocketAddress) dial.getNow().localAddress(), verdict -> {
+            app.check().run((InetSocketAddress) dial.getNow().localAddress(), verdict -> {
                 if (verdict && dial.getNow().isActive()) {
                     passed.setSuccess(dial.getNow());
                 } else {

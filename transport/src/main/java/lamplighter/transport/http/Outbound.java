@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt} or {@link Probe}. */
+/** One connection to an upstream: idle in its loop's pool, or lent to one {@link Attempt} . */
 final class Outbound extends Connection {
     /** How long a tunnel's last bytes have to arrive. */
     private static final Duration LINGER = Duration.ofSeconds(5);
@@ -26,7 +26,7 @@ final class Outbound extends Connection {
     private final Upstream upstream;
     private final ReplyDecoder decoder;
     private @Nullable Attempt attempt;
-    private @Nullable Probe probe;
+    
     private boolean broken;
     private boolean inputIntact = true;
     private boolean lingering;
@@ -58,20 +58,15 @@ final class Outbound extends Connection {
         decoder.expectReply(headRequest);
     }
 
-    void lendTo(Probe borrower) {
-        attempt = null;
-        probe = borrower;
-        decoder.expectReply(false);
-        setReading(true);
-    }
+    
 
-    void giveBack(long since) {
+    void giveBack() {
         flush();
         attempt = null;
-        probe = null;
+        
         decoder.expectNothing();
         setReading(true);
-        idleSince = since;
+        idleSince = System.nanoTime();
         pool.put(this);
     }
 
@@ -126,8 +121,7 @@ final class Outbound extends Connection {
     public void channelRead(ChannelHandlerContext context, Object piece) {
         if (attempt != null) {
             attempt.received(piece);
-        } else if (probe != null) {
-            probe.received(piece);
+        
         } else {
             ReferenceCountUtil.release(piece);
             if (!lingering) {
@@ -155,8 +149,7 @@ final class Outbound extends Connection {
         pool.remove(this);
         if (attempt != null) {
             attempt.fail("the connection closed");
-        } else if (probe != null) {
-            probe.fail();
+        
         }
     }
 

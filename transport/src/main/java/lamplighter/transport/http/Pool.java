@@ -77,7 +77,6 @@ final class Pool {
     }
 
     private boolean isStale(Outbound outbound, long now) {
-        AppServer server = outbound.upstream().server();
-        return now - outbound.idleSince() > idleNanos || (server != null && !server.runsAt(now));
+        return now - outbound.idleSince() > idleNanos || !outbound.upstream().mayReuse();
     }
 }

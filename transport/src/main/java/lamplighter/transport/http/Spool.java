@@ -1,5 +1,7 @@
 package lamplighter.transport.http;
 
+import java.nio.file.Path;
+
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -30,12 +32,12 @@ final class Spool {
     /** For all uploads together. */
     static final int ROOM_MEBIBYTES = 4096;
 
-    private static final File FOLDER = new File(System.getProperty("java.io.tmpdir"));
+    
     private static final int MOST_UNWRITTEN = 128 * 1024;
     private static final Executor DISK = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("spool").daemon().factory());
 
-    private final Loop loop;
+    private final Loop loop; private final Path folder;
     private final String app;
     private final Runnable written;
     private final Consumer<Rejection> failed;
@@ -45,8 +47,8 @@ final class Spool {
     private boolean closed;
     private volatile @Nullable FileChannel file;
 
-    Spool(Loop loop, String app, Runnable written, Consumer<Rejection> failed) {
-        this.loop = loop;
+    Spool(Loop loop, Path folder, String app, Runnable written, Consumer<Rejection> failed) {
+        this.loop = loop; this.folder = folder;
         this.app = app;
         this.written = written;
         this.failed = failed;
@@ -77,11 +79,12 @@ final class Spool {
         try {
             FileChannel open = file;
             if (open == null) {
-                open = FileChannel.open(Files.createTempFile("lamplighter-upload", null), READ, WRITE, DELETE_ON_CLOSE);
+                Path name = Files.createTempFile(Files.createDirectories(folder), "upload", null);
+ open = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
                 file = open;
             }
-            if (FOLDER.getUsableSpace() < open.size()) {
-                throw new IOException("it would take over half of what is free in " + FOLDER);
+            if (folder.toFile().getUsableSpace() < open.size()) {
+                throw new IOException("it would take over half of what is free in " + folder);
             }
             while (bytes.isReadable()) {
                 bytes.readBytes(open, bytes.readableBytes());

@@ -1,7 +1,6 @@
 package lamplighter.transport.http;
 
 import java.net.InetSocketAddress;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,45 +12,34 @@ import org.jspecify.annotations.Nullable;
  * @param address {@code HOST:PORT}
  * @param key the fingerprint that a box must prove; null for an app, which speaks plain HTTP
  * @param check stands in for a key, for an app whose address another may take
- * @param server null for a box. It makes each app's upstream equal only to itself.
+ * @param reuse whether a connection may carry another request just now
  */
-public record Upstream(
-        String id,
-        String address,
-        @Nullable String key,
-        @Nullable Check check,
-        @Nullable AppServer server) {
+public record Upstream(String id, String address, @Nullable String key, Check check, BooleanSupplier reuse) {
+    private static final BooleanSupplier ALWAYS = () -> true;
+
     /** Decides whether a connection that has just been made leads to the upstream. It is unused until then. */
     @FunctionalInterface
     public interface Check {
+        Check NONE = (_, verdict) -> verdict.accept(true);
+
         void run(InetSocketAddress client, Consumer<Boolean> verdict);
     }
 
-    public Upstream(String id, String address, @Nullable String key) {
-        this(id, address, key, null, null);
+    /** A box. */
+    public Upstream(String id, String address, String key) {
+        this(id, address, key, Check.NONE, ALWAYS);
     }
 
     public static Upstream app(String id, String address) {
-        return app(id, address, () -> true, null);
+        return app(id, address, Check.NONE, () -> false);
     }
 
-    /** @param listens as {@link AppServer#listens} */
-    public static Upstream app(String id, String address, BooleanSupplier listens, @Nullable Check check) {
-        return new Upstream(id, address, null, check, new AppServer(listens));
+    public static Upstream app(String id, String address, Check check, BooleanSupplier reuse) {
+        return new Upstream(id, address, null, check, reuse);
     }
 
-    public AppServer requireServer() {
-        return Objects.requireNonNull(server);
-    }
-
-    /** For an app. A request may wait long for its connection, and the port pass to another program meanwhile. */
-    void verifyConnection(InetSocketAddress client, Consumer<Boolean> verdict) {
-        boolean listens = requireServer().listens();
-        if (listens && check != null) {
-            check.run(client, verdict);
-        } else {
-            verdict.accept(listens);
-        }
+    boolean mayReuse() {
+        return reuse.getAsBoolean();
     }
 
     boolean isBox() {

@@ -1,0 +1,111 @@
+package lamplighter.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lamplighter.transport.RelayTest.GET;
+import static lamplighter.transport.RelayTest.KEPT;
+import static lamplighter.transport.RelayTest.OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.transport.http.Upstream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An app gets a second request on a connection only if its owner allows that, whatever its server says or does. */
+class KeepAliveTest {
+    @AutoClose
+    final Chain chain = new Chain();
+
+    private final List<RawClient> opened = new ArrayList<>();
+    private volatile boolean allowed = true;
+
+    KeepAliveTest() throws IOException {
+        var app = Upstream.app("app", chain.app.address(), Upstream.Check.NONE, () -> allowed);
+        chain.onBox = exchange -> exchange.forward(app);
+    }
+
+    @AfterEach
+    void hangUp() throws IOException {
+        for (RawClient each : opened) {
+            each.close();
+        }
+    }
+
+    private RawClient open(RawClient connection) {
+        opened.add(connection);
+        return connection;
+    }
+
+    /** The app's end of a new connection, whose request it has read. */
+    private RawClient request() throws IOException {
+        open(chain.client()).send(GET);
+        RawClient app = open(chain.accept());
+        assertThat(app.read().line()).isEqualTo("GET / HTTP/1.1");
+        return app;
+    }
+
+    /** Lets the box read what the app has written. */
+    private void awaitBox() throws Exception {
+        chain.loop().schedule(() -> {}, 1, SECONDS).get();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Server: uvicorn\n"})
+    void withoutLeaveEvenABusyAppThatPromisesToKeepConnectionsGetsOneRequestOnEach(String server) throws Exception {
+        allowed = false;
+        var requests = new ArrayList<RawClient>();
+        while (requests.size() < 20) {
+            requests.add(request());
+        }
+        for (RawClient app : requests) {
+            open(chain.client()).send(GET); // It waits in the listen queue.
+            assertThat(app.send(OK.replace(KEPT, KEPT + server)).rest()).isEmpty();
+            Thread.sleep(60);
+        }
+    }
+
+    @Test
+    void withLeaveTheNextRequestTakesTheSameConnection() throws Exception {
+        RawClient app = request().send(OK);
+        awaitBox();
+        RawClient next = open(chain.client()).send(GET);
+        assertThat(app.read().line()).isEqualTo("GET / HTTP/1.1");
+        app.send(OK);
+        assertThat(next.read().body()).isEqualTo("ok");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {OK + "late bytes", OK + OK, "HTTP/1.1 200 OK\nConnection: close\nContent-Length: 0\n\n"})
+    void butNotAfterAReplyThatIsFollowedByMoreOrAsksForAClose(String bytes) throws IOException {
+        assertThat(request().send(bytes).rest()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {OK, "HTTP/1.1 200 OK\nSet-Cookie: "})
+    void bytesOnAKeptConnectionEndItAndReachNobody(String stray) throws Exception {
+        RawClient app = request().send(OK);
+        awaitBox();
+        app.send(stray);
+        awaitBox();
+        RawClient next = open(chain.client()).send(GET);
+        assertThat(app.rest()).isEmpty();
+        RawClient fresh = open(chain.accept());
+        fresh.read();
+        fresh.send(OK.replace("ok", "no"));
+        assertThat(next.read().body()).isEqualTo("no");
+    }
+
+    @Test
+    void aKeptConnectionIsNotUsedWhenTheAppMayBeFrozen() throws Exception {
+        RawClient app = request().send(OK);
+        awaitBox();
+        allowed = false;
+        request();
+        assertThat(app.rest()).isEmpty();
+    }
+}
