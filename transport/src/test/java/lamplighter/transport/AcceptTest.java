@@ -57,7 +57,7 @@ class AcceptTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/K30-overloaded-edge-sheds-nothing.md", withExceptions = Gap.class)
+    
     void aBystandersNewConnectionDoesNotWaitBehindMostOfAHotApps() throws Exception {
         var group = EventLoops.create("test", 1);
         var clients = new ArrayList<RawClient>();
@@ -85,9 +85,7 @@ class AcceptTest {
 
             busy.complete(null);
 
-            if (ahead.get(30, SECONDS) > CLIENTS) {
-                throw new Gap();
-            }
+            assertThat(ahead.get(30, SECONDS)).isLessThanOrEqualTo(CLIENTS);
         } finally {
             busy.complete(null);
             for (RawClient client : clients) {
@@ -97,9 +95,7 @@ class AcceptTest {
         }
     }
 
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
-    }
+    
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})

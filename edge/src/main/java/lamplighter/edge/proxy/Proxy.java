@@ -1,5 +1,7 @@
 package lamplighter.edge.proxy;
 
+import java.util.Objects;
+
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 
@@ -56,6 +58,13 @@ public final class Proxy implements Handler {
             exchange.refuse(
                     BAD_REQUEST, Answers.BAD_REQUEST, "Host must be an ASCII hostname, with or without a port.");
         }
+    }
+
+    /** Anybody can make names up, so all that lead to no app share a queue. */
+    @Override
+    public String appOf(Exchange exchange) {
+        String hostname = HostHeader.hostname(exchange.request().headers().get(HttpHeaderNames.HOST));
+        return hostname == null ? "" : Objects.requireNonNullElse(routing.account(hostname, Refusal.OVERLOADED).app(), "");
     }
 
     @Override

@@ -49,7 +49,8 @@ public final class Exchange {
     private final Expectation expectation;
     private String app;
     private Shares.@Nullable Place place;
-    private boolean wasLost;
+    private boolean handling;
+ private boolean wasLost;
     private boolean abandoned;
     private int unreportedBytes;
     private boolean awaitsTurn;
@@ -77,6 +78,24 @@ public final class Exchange {
                 : loop.limits().reply();
         app = envelope == null ? "" : envelope.app();
         Headers.prepareForNextHop(request, upgrade, !loop.isOnBox());
+    }
+
+    void arrive() {
+        if (loop.isOnBox()) {
+            handle();
+        } else {
+            loop.shedder().arrive(new NewRequest(this, inbound, loop));
+        }
+    }
+
+    void handle() {
+        handling = true;
+        loop.handler().handle(this);
+        handling = false;
+    }
+
+    void closeAfterwards() {
+        reply.closeAfterwards();
     }
 
     /** The head, without hop-by-hop or Lamplighter-* headers. Changes made before forwarding are sent on. */
@@ -141,15 +160,8 @@ public final class Exchange {
     /** On an edge: sends the request to a box in this envelope, or refuses it if it gets no {@link #takePlace place}. */
     public void forward(Upstream box, Envelope route) {
         app = route.app();
-        if (!inbound.isDispatching()) {
-            loop.shedder().resumed();
-        }
-        if (inbound.isDispatching() && !loop.shedder().admits(app)) {
-            refuse(
-                    SERVICE_UNAVAILABLE,
-                    Answers.OVERLOADED,
-                    "The edge is short of CPU, and this app has the most requests.");
-        } else if (takePlace(box.id(), app)) {
+        if (!handling) { loop.shedder().resumed(); }
+ if (takePlace(box.id(), app)) {
             route.writeTo(request.headers());
             Envelope.writeReplyTimeout(edgesReplyTimeout, request.headers());
             forward(box);

@@ -111,7 +111,7 @@ final class Inbound extends Connection {
             reject(rejection);
         } else {
             exchange = new Exchange(this, loop, request);
-            loop.handler().handle(exchange);
+            exchange.arrive();
         }
     }
 
@@ -277,10 +277,7 @@ final class Inbound extends Connection {
         return peer;
     }
 
-    /** Whether this is called from within the reading of a request, which so has not been held. */
-    boolean isDispatching() {
-        return dispatching;
-    }
+    
 
     boolean isDraining() {
         return !loop.keepsConnections() || !takesRequests;

@@ -1,85 +1,96 @@
 package lamplighter.transport.http;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Keeps an event loop that is short of CPU answering (rule 14). Every request waits through several of its passes over the
- * sockets. Once those have been slow for seconds, an app may begin only a few requests in a pass that is late, and the rest
- * are refused, which is cheap. An app with few requests is never refused, and neither is any for one pause or burst.
+ * sockets, so those must stay short. A pass begins its first few requests as it reads them. The rest queue by app, and at the end
+ * of each pass every app begins a few. So a hot app's excess waits, and nobody waits behind it. An app whose queue has fallen a
+ * second behind has its new requests refused, which is cheap.
  *
- * <p>Nor is any refused while most of the work is something else, since that would relieve nothing. A lost site keeps a loop
- * slow for seconds with handshakes and with the requests that it had held (journal/shedding.md).
+ * <p>Holding requests back relieves nothing while the work is something else, as after a lost site. So the busy apps together
+ * may also begin as much as all other work of the pass (journal/shedding.md).
  */
 final class LoadShedder {
-    private static final int REQUESTS_PER_PASS = 8;
+    private static final int BEGUN_AS_READ = 16;
+    private static final int TURN = 8;
 
     /** A TLS handshake takes about the CPU of this many requests. */
     private static final int HANDSHAKE = 32;
 
-    private static final long SLOW_PASS = Duration.ofMillis(250).toNanos();
     private static final long LATE_PASS = Duration.ofMillis(50).toNanos();
-    private static final long MOST_FOR_ONE_PASS = Duration.ofSeconds(1).toNanos();
-    private static final long SHED_FROM = Duration.ofSeconds(2).toNanos();
+    private static final long LONGEST_WAIT = Duration.ofSeconds(1).toNanos();
 
-    /** Shedding makes the passes quick, so it ends only when nothing has been refused for this long. */
-    private static final long CALM = Duration.ofSeconds(5).toNanos();
+    /** So that a pause costs no request. */
+    private static final long MOST_FOR_ONE_PASS = LONGEST_WAIT / 2;
+
+    /** A request whose head has just been read. */
+    interface Arrival {
+        String findApp();
+
+        /** False if the app has no room for one more that waits. */
+        boolean waitAs(String app);
+
+        boolean isOpen();
+
+        void begin();
+
+        void shed();
+    }
+
+    private record Queued(Arrival request, long since) {}
 
     private final Consumer<Runnable> afterThisPass;
     private final LongSupplier clock;
-    private final Map<String, Integer> begun = new HashMap<>();
+    private final LinkedHashMap<String, ArrayDeque<Queued>> queues = new LinkedHashMap<>();
     private boolean timing;
     private long passBegan;
     private long lastPass;
-    private long shedsUntil;
 
-    /** The time spent in slow passes lately, less the time spent otherwise. */
-    private long behind;
+    /** The time of all passes, by which waits are measured. */
+    private long elapsed;
 
-    /** The work that refusing would have spared lately, less all other work. In requests, and halved at each pass. */
-    private long excess;
+    private int read;
+
+    /** In requests. */
+    private int otherWork;
 
     LoadShedder(Consumer<Runnable> afterThisPass, LongSupplier clock) {
         this.afterThisPass = afterThisPass;
         this.clock = clock;
-        passBegan = clock.getAsLong();
-        shedsUntil = passBegan;
     }
 
-    /** For a request that has just been read. */
-    boolean admits(String app) {
-        long now = clock.getAsLong();
+    void arrive(Arrival request) {
         if (!timing) {
             timing = true;
-            behind = Math.max(0, behind - (now - passBegan));
-            excess = behind == 0 ? 0 : excess;
-            passBegan = now;
+            passBegan = clock.getAsLong();
             afterThisPass.accept(this::endPass);
         }
-        int count = begun.merge(app, 1, Integer::sum);
-        boolean isFew = count <= REQUESTS_PER_PASS;
-        excess += isFew ? -1 : 1;
-        if (count == REQUESTS_PER_PASS + 1) {
-            excess += REQUESTS_PER_PASS; // A hot app's own first few are no other work.
+        if (++read <= BEGUN_AS_READ && queues.isEmpty()) {
+            request.begin();
+            return;
         }
-        if (isFew || excess <= 0 || !isLate() || now - shedsUntil >= 0) {
-            return true;
+        String app = request.findApp();
+        ArrayDeque<Queued> queue = queues.get(app);
+        if ((queue != null && elapsed - queue.getFirst().since() > LONGEST_WAIT) || !request.waitAs(app)) {
+            request.shed();
+        } else {
+            queues.computeIfAbsent(app, _ -> new ArrayDeque<>(TURN)).add(new Queued(request, elapsed));
         }
-        shedsUntil = now + CALM;
-        return false;
     }
 
     /** A request that was held goes on. */
     void resumed() {
-        excess--;
+        otherWork++;
     }
 
     /** A connection to a box has been made. */
     void shookHands() {
-        excess -= HANDSHAKE;
+        otherWork += HANDSHAKE;
     }
 
     /** Whether the loop is busy, and this pass or the last has taken long. */
@@ -87,21 +98,43 @@ final class LoadShedder {
         return timing && Math.max(lastPass, clock.getAsLong() - passBegan) > LATE_PASS;
     }
 
-    /** Goes on timing while the loop is busy, since a pass that only carries replies delays requests as much. */
     private void endPass() {
+        for (int apps = queues.size(); apps > 0; apps--) {
+            int begun = takeTurn();
+            otherWork += begun < TURN ? begun : 0;
+        }
+        while (otherWork >= TURN && !queues.isEmpty()) {
+            int begun = takeTurn();
+            otherWork -= begun;
+        }
+        otherWork = 0;
+        read = 0;
         long now = clock.getAsLong();
         lastPass = now - passBegan;
         passBegan = now;
-        behind = Math.max(0, behind + (lastPass > SLOW_PASS ? Math.min(lastPass, MOST_FOR_ONE_PASS) : -lastPass));
-        if (behind > SHED_FROM) {
-            behind = SHED_FROM;
-            shedsUntil = now + CALM;
-        }
-        begun.clear();
-        excess /= 2;
-        timing = lastPass > LATE_PASS;
+        elapsed += Math.min(lastPass, MOST_FOR_ONE_PASS);
+        timing = lastPass > LATE_PASS || !queues.isEmpty();
         if (timing) {
             afterThisPass.accept(this::endPass);
         }
+    }
+
+    /** Begins a few requests of the app whose turn it is, and returns how many. One that begins may make another arrive. */
+    private int takeTurn() {
+        String app = queues.firstEntry().getKey();
+        ArrayDeque<Queued> queue = queues.firstEntry().getValue();
+        queues.putLast(app, queue);
+        int begun = 0;
+        while (begun < TURN && !queue.isEmpty()) {
+            Arrival next = queue.remove().request();
+            if (queue.isEmpty()) {
+                queues.remove(app);
+            }
+            if (next.isOpen()) {
+                begun++;
+                next.begin();
+            }
+        }
+        return begun;
     }
 }
