@@ -47,7 +47,7 @@ public final class Proxy implements Handler {
         String host = headers.get(HttpHeaderNames.HOST);
         String hostname = HostHeader.hostname(host);
         if (hostname != null) {
-            trusted.describeClient(headers, exchange.peer(), host);
+            if (trusted.describeClient(headers, exchange.peer(), host)) { exchange.allowEarlyHints(); }
             var request = new ProxiedRequest(exchange, hostname, routing, held, metrics);
             exchange.observe(request);
             request.route();

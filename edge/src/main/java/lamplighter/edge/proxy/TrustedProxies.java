@@ -24,6 +24,9 @@ public final class TrustedProxies {
     /** From a proxy that cannot drop its visitor's headers by prefix: the names of those that it has set itself. */
     private static final AsciiString ONLY = AsciiString.cached("X-Forwarded-Only");
 
+    /** From a proxy that reads past a 103. */
+    private static final AsciiString EARLY_HINTS = AsciiString.cached("X-Forwarded-Early-Hints");
+
     private final List<IpSubnetFilterRule> networks;
 
     private TrustedProxies(List<IpSubnetFilterRule> networks) {
@@ -53,12 +56,13 @@ public final class TrustedProxies {
         }
     }
 
-    void describeClient(HttpHeaders headers, InetSocketAddress peer, String host) {
+    /** Returns whether early hints are safe for the peer: it shows no sign of being a proxy, or is a trusted one that asks for them. */
+    boolean describeClient(HttpHeaders headers, InetSocketAddress peer, String host) {
         String address = NetUtil.toAddressString(peer.getAddress());
         if (!trusts(peer)) {
-            Headers.dropIf(headers, Headers::describesClient);
+            boolean isProxy = Headers.dropIf(headers, Headers::describesClient) || Headers.cameVia(headers);
             headers.add(FOR, address).add(HOST, host).add(PROTO, HTTP);
-            return;
+            return !isProxy;
         }
         Headers.dropIf(headers, name -> Headers.describesClient(name) && !Headers.isPlain(name));
         if (headers.contains(ONLY)) {
@@ -73,9 +77,8 @@ public final class TrustedProxies {
             headers.add(HOST, host);
         }
         if (!headers.contains(PROTO)) {
-            headers.add(PROTO, HTTP);
-        }
-    }
+            headers.add(PROTO, HTTP); }
+ return Headers.dropIf(headers, EARLY_HINTS::contentEqualsIgnoreCase); }
 
     private boolean trusts(InetSocketAddress peer) {
         for (IpSubnetFilterRule network : networks) {

@@ -1,5 +1,9 @@
 package lamplighter.transport.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.EARLY_HINTS;
+
 import static io.netty.handler.codec.http.HttpResponseStatus.CONTINUE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
@@ -219,10 +223,7 @@ final class Attempt {
             upload.commit();
             exchange.askForBody();
         } else if (status < 200) {
-            // It shows the edge that the app is at work, and stops there: nginx, for one, takes it for the final reply.
-            if (!upstream.isBox()) {
-                reply.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING));
-            }
+            passOn(head);
         } else {
             state = State.REPLYING;
             // An app that turns an upload down and closes with the body unread causes a reset.
@@ -236,6 +237,17 @@ final class Attempt {
                 headAlone = head;
             }
             exchange.updateFlow();
+        }
+    }
+
+    /** Any interim reply shows the edge that the app is at work. Only hints go further, and only where they are safe. */
+    private void passOn(HttpResponse interim) {
+        boolean hints = interim.status().code() == EARLY_HINTS.code();
+        if (!upstream.isBox() || (hints && exchange.takesEarlyHints())) {
+            var copy = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, hints ? EARLY_HINTS : HttpResponseStatus.PROCESSING);
+            // With a length, it would be a whole reply to a proxy that mistakes it for the final one.
+            copy.headers().set(interim.headers()).remove(HttpHeaderNames.CONTENT_LENGTH).remove(HttpHeaderNames.TRANSFER_ENCODING);
+            reply.send(copy);
         }
     }
 

@@ -50,6 +50,7 @@ public final class Exchange {
     private String app;
     private Shares.@Nullable Place place;
     private boolean handling;
+ private boolean readsInterims;
  private boolean wasLost;
     private boolean abandoned;
     private int unreportedBytes;
@@ -128,6 +129,19 @@ public final class Exchange {
     /** Replaces the observer. Set it while the exchange is open. */
     public void observe(Observer replacement) {
         observer = replacement;
+    }
+
+    /** On an edge: the client reads past an interim reply, so it may get {@code 103 Early Hints}. */
+    public void allowEarlyHints() {
+        readsInterims = true;
+    }
+
+    /**
+     * Only for a GET, in case the client is an old nginx after all. That takes a 103 for the final reply. After a HEAD it would reuse
+     * the connection, and give the real reply to its next visitor.
+     */
+    boolean takesEarlyHints() {
+        return readsInterims && request.method().equals(HttpMethod.GET) && !upgrade;
     }
 
     /** Whether a try that is under way, or was lost, may have shown the request to an app. */

@@ -121,8 +121,13 @@ public final class Headers {
         return true;
     }
 
-    /** Removes each header whose name passes the test. */
-    public static void dropIf(HttpHeaders headers, Predicate<CharSequence> unwanted) {
+    /** On an edge: whether Via names a proxy before this one. */
+    public static boolean cameVia(HttpHeaders headers) {
+        return headers.getAll(VIA).size() > 1;
+    }
+
+    /** Removes each header whose name passes the test, and returns whether there was one. */
+    public static boolean dropIf(HttpHeaders headers, Predicate<CharSequence> unwanted) {
         List<CharSequence> found = null;
         for (var each = headers.iteratorCharSequence(); each.hasNext(); ) {
             CharSequence name = each.next().getKey();
@@ -132,8 +137,8 @@ public final class Headers {
             }
         }
         if (found != null) {
-            found.forEach(headers::remove);
-        }
+            found.forEach(headers::remove); }
+ return found != null;
     }
 
     /** WebSocket is the one upgrade that is passed on: a tunnel of HTTP/2 would carry requests that nobody checked. */
