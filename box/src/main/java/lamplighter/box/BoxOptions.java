@@ -167,9 +167,11 @@ final class BoxOptions {
                         .allMatch(address -> address != null && address.isLoopbackAddress());
     }
 
-    Path uploads() { return data.resolve("uploads"); }
+    Path uploads() {
+        return data.resolve("uploads");
+    }
 
- private void makeDataFolder() {
+    private void makeDataFolder() {
         try {
             Files.createDirectories(data);
         } catch (IOException e) {

@@ -1,8 +1,7 @@
 package lamplighter.box;
 
-import java.nio.file.Path;
-
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -78,7 +77,8 @@ final class WakeOptions {
         return prepare == null ? null : AppOptions.program("--app-prepare", prepare);
     }
 
-    AppHost host(GuardedLauncher launcher, RunnerSettings runner, TrafficThread traffic, AppMetrics metrics, Path uploads)
+    AppHost host(
+            GuardedLauncher launcher, RunnerSettings runner, TrafficThread traffic, AppMetrics metrics, Path uploads)
             throws IOException {
         Duration startTimeout = runner.startTimeout();
         var events = new AppLog(metrics);

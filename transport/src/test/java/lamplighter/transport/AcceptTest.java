@@ -16,7 +16,6 @@ import lamplighter.transport.net.EventLoops;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptTest {
     private static final int CLIENTS = 50;
@@ -57,7 +56,6 @@ class AcceptTest {
     }
 
     @Test
-    
     void aBystandersNewConnectionDoesNotWaitBehindMostOfAHotApps() throws Exception {
         var group = EventLoops.create("test", 1);
         var clients = new ArrayList<RawClient>();
@@ -94,8 +92,6 @@ class AcceptTest {
             group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
         }
     }
-
-    
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})

@@ -1,9 +1,5 @@
 package lamplighter.transport;
 
-import org.junit.jupiter.api.io.TempDir;
-
-import java.nio.file.Path;
-
 import static lamplighter.transport.RelayTest.GET;
 import static lamplighter.transport.RelayTest.OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,7 +61,6 @@ class UploadTest {
             var sending = new FutureTask<>(() -> client.send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n"
                     + ("100000\n" + MEBIBYTE + "\n").repeat(48) + "0\n\n"));
             Thread.startVirtualThread(sending);
-            
 
             try (var app = impatient.accept()) {
                 app.head();

@@ -1,9 +1,5 @@
 package lamplighter.box.apps;
 
-import java.util.function.Consumer;
-
-import java.util.Optional;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -15,6 +11,8 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,7 +27,7 @@ final class HttpProbe extends ChannelInboundHandlerAdapter implements Timer {
     private static final int MOST_CHARS = 16 << 10;
 
     private final Pattern awaited;
- private final Consumer<Optional<String>> answered;
+    private final Consumer<Optional<String>> answered;
     private final Runnable cancelDial;
     private final StringBuilder received = new StringBuilder();
     private @Nullable Channel channel;
@@ -40,13 +38,33 @@ final class HttpProbe extends ChannelInboundHandlerAdapter implements Timer {
      *
      * @param like a request whose hostname it is to bear, and whose lease it checks
      */
-    static HttpProbe status(EventLoop loop, Upstream app, @Nullable String key, String path, @Nullable AdmittedRequest like, IntConsumer answered) {
+    static HttpProbe status(
+            EventLoop loop,
+            Upstream app,
+            @Nullable String key,
+            String path,
+            @Nullable AdmittedRequest like,
+            IntConsumer answered) {
         String headers = "Connection: close\r\n" + (key == null ? "" : Launcher.KEY_HEADER + ": " + key + "\r\n");
-        return new HttpProbe(loop, app, "GET " + path, headers, like, FINAL_STATUS, status -> answered.accept(status.map(Integer::parseInt).orElse(0)));
+        return new HttpProbe(
+                loop,
+                app,
+                "GET " + path,
+                headers,
+                like,
+                FINAL_STATUS,
+                status -> answered.accept(status.map(Integer::parseInt).orElse(0)));
     }
 
     /** @param answered gets the first group of {@code awaited}, or nothing if the connection ends first */
-    HttpProbe(EventLoop loop, Upstream app, String request, String headers, @Nullable AdmittedRequest like, Pattern awaited, Consumer<Optional<String>> answered) {
+    HttpProbe(
+            EventLoop loop,
+            Upstream app,
+            String request,
+            String headers,
+            @Nullable AdmittedRequest like,
+            Pattern awaited,
+            Consumer<Optional<String>> answered) {
         this.awaited = awaited;
         this.answered = answer -> loop.execute(() -> {
             if (!over) {
@@ -54,7 +72,8 @@ final class HttpProbe extends ChannelInboundHandlerAdapter implements Timer {
                 answered.accept(answer);
             }
         });
-        String head = "%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: lamplighter\r\n%s\r\n".formatted(request, like == null ? "localhost" : like.host(), headers);
+        String head = "%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: lamplighter\r\n%s\r\n"
+                .formatted(request, like == null ? "localhost" : like.host(), headers);
         var dial = Sockets.dial(loop, app.address());
         cancelDial = () -> dial.cancel(false);
         dial.addListener(_ -> {
@@ -62,9 +81,10 @@ final class HttpProbe extends ChannelInboundHandlerAdapter implements Timer {
                 Channel connected = dial.getNow();
                 channel = connected;
                 connected.closeFuture().addListener(_ -> this.answered.accept(Optional.empty()));
-                app.check().run(
-                        (InetSocketAddress) connected.localAddress(),
-                        isTheApp -> send(connected, head, isTheApp && (like == null || like.isAllowed())));
+                app.check()
+                        .run(
+                                (InetSocketAddress) connected.localAddress(),
+                                isTheApp -> send(connected, head, isTheApp && (like == null || like.isAllowed())));
             } else if (!(dial.cause() instanceof ConnectTimeoutException)) { // A full queue is silence.
                 this.answered.accept(Optional.empty());
             }
@@ -84,7 +104,8 @@ final class HttpProbe extends ChannelInboundHandlerAdapter implements Timer {
         received.append(((ByteBuf) bytes).toString(ISO_8859_1));
         ReferenceCountUtil.release(bytes);
         Matcher answer = awaited.matcher(received);
- if (answer.find()) { answered.accept(Optional.of(answer.group(1)));
+        if (answer.find()) {
+            answered.accept(Optional.of(answer.group(1)));
         } else if (received.length() > MOST_CHARS) {
             Sockets.closeNow(context.channel());
         }
@@ -96,10 +117,12 @@ final class HttpProbe extends ChannelInboundHandlerAdapter implements Timer {
     }
 
     /** Ends it as unanswered, unless it is over. */
- void giveUp() { answered.accept(Optional.empty()); }
+    void giveUp() {
+        answered.accept(Optional.empty());
+    }
 
- @Override
- public void cancel() {
+    @Override
+    public void cancel() {
         over = true;
         cancelDial.run();
         if (channel != null) {

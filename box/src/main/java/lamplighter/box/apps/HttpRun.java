@@ -1,13 +1,11 @@
 package lamplighter.box.apps;
 
-import java.net.InetSocketAddress;
-
-import java.nio.file.Path;
-
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -20,7 +18,6 @@ import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.RunListener;
-
 import lamplighter.transport.http.Upstream;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
@@ -38,22 +35,25 @@ public final class HttpRun implements AppRun, RunListener {
     private final EventLoop loop;
     private final AppRun.Listener listener;
     private final ChunkedUploads uploads;
- private int id;
+    private int id;
     private @Nullable RunFate fate;
     private @Nullable Upstream upstream;
     private boolean hasListened;
     private boolean reuses;
     private long runsUntil = System.nanoTime();
- private boolean gone;
+    private boolean gone;
 
-    private HttpRun(Launcher launcher, RunTenure tenure, EventLoop loop, AppRun.Listener listener, ChunkedUploads uploads) { this.launcher = launcher;
+    private HttpRun(
+            Launcher launcher, RunTenure tenure, EventLoop loop, AppRun.Listener listener, ChunkedUploads uploads) {
+        this.launcher = launcher;
         this.tenure = tenure;
         this.loop = loop;
-        this.listener = listener; this.uploads = uploads;
+        this.listener = listener;
+        this.uploads = uploads;
     }
 
     /** @param uploads where bodies that come in chunks wait; null if every run is known to read chunks */
- public static AppRun.Starter startedBy(Launcher launcher, TrafficThread traffic, @Nullable Path uploads) {
+    public static AppRun.Starter startedBy(Launcher launcher, TrafficThread traffic, @Nullable Path uploads) {
         return new AppRun.Starter() {
             @Override
             public boolean takesTime() {
@@ -87,7 +87,8 @@ public final class HttpRun implements AppRun, RunListener {
     @Override
     public void started(int run, String address) {
         Upstream.Check own = launcher.checkFor(id, address);
-        upstream = Upstream.app(Integer.toString(id), address, (client, verdict) -> check(own, client, verdict), this::mayReuse);
+        upstream = Upstream.app(
+                Integer.toString(id), address, (client, verdict) -> check(own, client, verdict), this::mayReuse);
         listener.started();
     }
 
@@ -149,7 +150,11 @@ public final class HttpRun implements AppRun, RunListener {
         if (request.exchange().lacksLength() && !uploads.mayStream()) {
             request.prepareBody(uploads, app);
         } else {
-            runsUntil = System.nanoTime() + request.leaseLeft().minus(Lease.FREEZE_LEAD).minus(TIME_TO_READ).toNanos();
+            runsUntil = System.nanoTime()
+                    + request.leaseLeft()
+                            .minus(Lease.FREEZE_LEAD)
+                            .minus(TIME_TO_READ)
+                            .toNanos();
             if (tenure.generation() > tenure.firstGeneration()) {
                 request.exchange().request().headers().set(GENERATION_HEADER, tenure.generation());
             }

@@ -49,8 +49,6 @@ public interface Launcher {
         then.run();
     }
 
-    
-
     /** As {@link AppRun#usage}. */
     default RunUsage usage(int run) {
         return RunUsage.UNKNOWN;

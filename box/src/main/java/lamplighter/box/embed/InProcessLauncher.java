@@ -137,8 +137,6 @@ final class InProcessLauncher implements Launcher {
         return MAX_AWAKE;
     }
 
-    
-
     @Override
     public String keyFor(int run) {
         return key;

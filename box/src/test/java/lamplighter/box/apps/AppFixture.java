@@ -1,7 +1,5 @@
 package lamplighter.box.apps;
 
-import java.nio.file.Path;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -24,6 +22,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +61,7 @@ final class AppFixture implements Launcher, AutoCloseable {
 
     // Set before open().
     int maxAwake = 100;
- Path uploads;
+    Path uploads;
     int cores = 100;
     int maxRequests = 1000;
     Duration startTimeout = LONG;
@@ -76,7 +75,7 @@ final class AppFixture implements Launcher, AutoCloseable {
     volatile long generation = 5;
     volatile String hostname = "www.test";
     volatile double idleCores;
-    
+
     volatile Upstream.Check check;
     volatile boolean listensAtOnce = true;
     volatile boolean holdsBack;
@@ -277,8 +276,6 @@ final class AppFixture implements Launcher, AutoCloseable {
     public Upstream.Check checkFor(int run, String address) {
         return check;
     }
-
-    
 
     @Override
     public void stop(int run) {

@@ -1,13 +1,5 @@
 package lamplighter.box.apps;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
-import java.nio.file.Path;
-
-import org.junit.jupiter.api.io.TempDir;
-
-import org.junit.jupiter.api.BeforeEach;
-
 import static java.time.Duration.ofMillis;
 import static lamplighter.box.Eventually.eventually;
 import static lamplighter.box.apps.AppFixture.assertStillWaiting;
@@ -19,15 +11,19 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.SubmissionPublisher;
 import lamplighter.runner.run.Ending;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An app gets a body in chunks only if it is known to read them. */
@@ -39,7 +35,10 @@ class ChunkedUploadTest {
     private final SubmissionPublisher<ByteBuffer> body = new SubmissionPublisher<>();
 
     @BeforeEach
- void open(@TempDir Path data) throws IOException { fixture.uploads = data.resolve("uploads"); fixture.open(); }
+    void open(@TempDir Path data) throws IOException {
+        fixture.uploads = data.resolve("uploads");
+        fixture.open();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 32_769, 100_000, 20_000_000})
@@ -61,7 +60,8 @@ class ChunkedUploadTest {
 
     @Test
     void itStreamsToAnAppThatIsKnownToReadChunks() throws Exception {
-        fixture.uploads = null; fixture.open();
+        fixture.uploads = null;
+        fixture.open();
 
         var _ = beginUpload();
 
@@ -69,9 +69,15 @@ class ChunkedUploadTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"417 No|Keep-Alive: timeout=5, true", "200 OK|Keep-Alive: timeout=5, false", "417 No|Connection: close, false", "417 No|Server: Apache|Keep-Alive: timeout=5, false"})
+    @CsvSource({
+        "417 No|Keep-Alive: timeout=5, true",
+        "200 OK|Keep-Alive: timeout=5, false",
+        "417 No|Connection: close, false",
+        "417 No|Server: Apache|Keep-Alive: timeout=5, false"
+    })
     void onlyNodesAnswerShowsThatARunReadsChunks(String head, boolean reads) {
-        assertThat(ChunkedUploads.isNodes("HTTP/1.1 " + head.replace("|", "\r\n") + "\r\n")).isEqualTo(reads);
+        assertThat(ChunkedUploads.isNodes("HTTP/1.1 " + head.replace("|", "\r\n") + "\r\n"))
+                .isEqualTo(reads);
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import java.util.List;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,7 @@ class UploadIT {
     @Test
     void aChunkedUploadIsRefusedWhileItCannotBeKeptAndThenReachesPythonWhole(@TempDir Path dir) throws Exception {
         var probe = new Probe(dir);
-        
+
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("hosts", "add", APP);
             cluster.box("a", probe.boxFlags());

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.net.InetSocketAddress;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import lamplighter.e2e.tools.Tools;
@@ -64,7 +64,8 @@ class NodeAppIT {
         "127.0.0.1, GET, X-Forwarded-Early-Hints: on, 103",
         "127.0.0.1, HEAD, X-Forwarded-Early-Hints: on, 200"
     })
-    void hintsAreForTheGetOfAVisitorOrOfATrustedProxyThatAsks(String from, String method, String header, int first) throws IOException {
+    void hintsAreForTheGetOfAVisitorOrOfATrustedProxyThatAsks(String from, String method, String header, int first)
+            throws IOException {
         String request = "%s /hinted HTTP/1.1\r\nHost: %s\r\n%s\r\n\r\n".formatted(method, SHOP, header);
         String head = replyUpTo("\r\n\r\n", from, request);
 
@@ -83,7 +84,15 @@ class NodeAppIT {
             default -> Terminator.haproxy(dir, edge.listen(), edge.admin());
         }) {
             await().atMost(Cluster.PATIENCE).until(() -> Files.exists(terminator.authority()));
-            String reply = TerminatorsIT.curl(terminator, SHOP, "--include", "--request-target", "/hinted", "--header", "X-Forwarded-Early-Hints: on").orFail();
+            String reply = TerminatorsIT.curl(
+                            terminator,
+                            SHOP,
+                            "--include",
+                            "--request-target",
+                            "/hinted",
+                            "--header",
+                            "X-Forwarded-Early-Hints: on")
+                    .orFail();
 
             assertThat(reply).contains(" 200").endsWith("{}");
             assertThat(reply.contains("</style.css>")).as(reply).isEqualTo(passes);
@@ -94,10 +103,14 @@ class NodeAppIT {
     void theChunkedUploadThatWakesItStreams() throws IOException {
         cluster.ok("hosts", "add", "asleep.test");
         String begun = "POST / HTTP/1.1\r\nHost: asleep.test\r\nTransfer-Encoding: chunked\r\n\r\n6\r\nfirst!\r\n";
-        await().atMost(Cluster.PATIENCE).ignoreExceptions().until(() -> edge.admin("/v1/hostnames/asleep.test").body().contains("\"box\":\"a\""));
+        await().atMost(Cluster.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> edge.admin("/v1/hostnames/asleep.test").body().contains("\"box\":\"a\""));
 
         for (int i = 0; i < 2; i++) {
-            assertThat(replyUpTo("!", "127.0.0.2", begun)).startsWith("HTTP/1.1 200").endsWith("first");
+            assertThat(replyUpTo("!", "127.0.0.2", begun))
+                    .startsWith("HTTP/1.1 200")
+                    .endsWith("first");
         }
     }
 
@@ -107,7 +120,8 @@ class NodeAppIT {
             socket.connect(HostPort.parse(edge.listen()).resolve());
             socket.getOutputStream().write(request.getBytes(US_ASCII));
             var reply = new StringBuilder();
-            for (int next; reply.indexOf(end) < 0 && (next = socket.getInputStream().read()) >= 0; ) {
+            for (int next;
+                    reply.indexOf(end) < 0 && (next = socket.getInputStream().read()) >= 0; ) {
                 reply.append((char) next);
             }
             return reply.toString().replace(end, "");

@@ -1,13 +1,12 @@
 package lamplighter.edge.proxy;
 
-import java.util.Objects;
-
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Objects;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Routing;
 import lamplighter.protocol.state.link.Refusal;
@@ -47,7 +46,9 @@ public final class Proxy implements Handler {
         String host = headers.get(HttpHeaderNames.HOST);
         String hostname = HostHeader.hostname(host);
         if (hostname != null) {
-            if (trusted.describeClient(headers, exchange.peer(), host)) { exchange.allowEarlyHints(); }
+            if (trusted.describeClient(headers, exchange.peer(), host)) {
+                exchange.allowEarlyHints();
+            }
             var request = new ProxiedRequest(exchange, hostname, routing, held, metrics);
             exchange.observe(request);
             request.route();
@@ -64,7 +65,10 @@ public final class Proxy implements Handler {
     @Override
     public String appOf(Exchange exchange) {
         String hostname = HostHeader.hostname(exchange.request().headers().get(HttpHeaderNames.HOST));
-        return hostname == null ? "" : Objects.requireNonNullElse(routing.account(hostname, Refusal.OVERLOADED).app(), "");
+        return hostname == null
+                ? ""
+                : Objects.requireNonNullElse(
+                        routing.account(hostname, Refusal.OVERLOADED).app(), "");
     }
 
     @Override

@@ -77,8 +77,10 @@ public final class TrustedProxies {
             headers.add(HOST, host);
         }
         if (!headers.contains(PROTO)) {
-            headers.add(PROTO, HTTP); }
- return Headers.dropIf(headers, EARLY_HINTS::contentEqualsIgnoreCase); }
+            headers.add(PROTO, HTTP);
+        }
+        return Headers.dropIf(headers, EARLY_HINTS::contentEqualsIgnoreCase);
+    }
 
     private boolean trusts(InetSocketAddress peer) {
         for (IpSubnetFilterRule network : networks) {

@@ -1,15 +1,13 @@
 package lamplighter.transport.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-
-import static io.netty.handler.codec.http.HttpResponseStatus.EARLY_HINTS;
-
 import static io.netty.handler.codec.http.HttpResponseStatus.CONTINUE;
+import static io.netty.handler.codec.http.HttpResponseStatus.EARLY_HINTS;
 import static io.netty.handler.codec.http.HttpResponseStatus.SWITCHING_PROTOCOLS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
@@ -59,7 +57,7 @@ final class Attempt {
     private boolean borrowed;
     private @Nullable HttpResponse headAlone;
     private boolean reusable;
-    
+
     private boolean endsByClosing;
     private boolean resetEndsReply;
 
@@ -115,8 +113,6 @@ final class Attempt {
     String app() {
         return exchange.app();
     }
-
-    
 
     /** A request that has been held can wait a little longer for a busy connection, which spares a handshake. */
     long dialDelayLeft(long now) {
@@ -244,9 +240,13 @@ final class Attempt {
     private void passOn(HttpResponse interim) {
         boolean hints = interim.status().code() == EARLY_HINTS.code();
         if (!upstream.isBox() || (hints && exchange.takesEarlyHints())) {
-            var copy = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, hints ? EARLY_HINTS : HttpResponseStatus.PROCESSING);
+            var copy = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1, hints ? EARLY_HINTS : HttpResponseStatus.PROCESSING);
             // With a length, it would be a whole reply to a proxy that mistakes it for the final one.
-            copy.headers().set(interim.headers()).remove(HttpHeaderNames.CONTENT_LENGTH).remove(HttpHeaderNames.TRANSFER_ENCODING);
+            copy.headers()
+                    .set(interim.headers())
+                    .remove(HttpHeaderNames.CONTENT_LENGTH)
+                    .remove(HttpHeaderNames.TRANSFER_ENCODING);
             reply.send(copy);
         }
     }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import lamplighter.protocol.kernel.time.Spans;
 
 /**
  * Finds each attempt a connection: an idle one, the next to be given back, or a new one, whichever comes first.
@@ -23,7 +22,6 @@ final class ConnectionAcquirer {
     private static final int FIRST_DIALS = 2;
     private static final int MOST_DIALS = 16;
 
-    
     private static final int WAITERS_PER_CONNECTION = 16;
     /** Failed rounds of dials, with no attempt served between them, after which open connections are not waited for. */
     private static final int MOST_FAILURES = 4;
@@ -91,7 +89,8 @@ final class ConnectionAcquirer {
         shareRoomSoon();
     }
 
-    void giveBack(Outbound outbound) { outbound.giveBack();
+    void giveBack(Outbound outbound) {
+        outbound.giveBack();
         if (lines.containsKey(outbound.upstream())) {
             loop.execute(() -> serve(outbound.upstream())); // Not from within the read that ended its last reply.
         }
@@ -142,7 +141,7 @@ final class ConnectionAcquirer {
                 awaitingRoom.add(upstream);
                 break;
             }
-            
+
             line.dialing++;
             Future<Channel> dial = loop.dial(upstream, connectTimeout(upstream, line));
             count(1);
@@ -187,9 +186,7 @@ final class ConnectionAcquirer {
     }
 
     private void connected(Upstream upstream, Line line, Channel channel) {
-        if (upstream.isBox()) {
-            loop.shedder().shookHands();
-        }
+
         connections.merge(upstream, 1, Integer::sum);
         var _ = channel.closeFuture().addListener(_ -> {
             connections.computeIfPresent(upstream, (_, open) -> open == 1 ? null : open - 1);

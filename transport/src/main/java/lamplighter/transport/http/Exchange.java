@@ -1,7 +1,5 @@
 package lamplighter.transport.http;
 
-import java.nio.file.Path;
-
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
@@ -12,7 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -21,6 +18,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -49,9 +47,9 @@ public final class Exchange {
     private final Expectation expectation;
     private String app;
     private Shares.@Nullable Place place;
-    private boolean handling;
- private boolean readsInterims;
- private boolean wasLost;
+
+    private boolean readsInterims;
+    private boolean wasLost;
     private boolean abandoned;
     private int unreportedBytes;
     private boolean awaitsTurn;
@@ -79,20 +77,6 @@ public final class Exchange {
                 : loop.limits().reply();
         app = envelope == null ? "" : envelope.app();
         Headers.prepareForNextHop(request, upgrade, !loop.isOnBox());
-    }
-
-    void arrive() {
-        if (loop.isOnBox()) {
-            handle();
-        } else {
-            loop.shedder().arrive(new NewRequest(this, inbound, loop));
-        }
-    }
-
-    void handle() {
-        handling = true;
-        loop.handler().handle(this);
-        handling = false;
     }
 
     void closeAfterwards() {
@@ -174,8 +158,8 @@ public final class Exchange {
     /** On an edge: sends the request to a box in this envelope, or refuses it if it gets no {@link #takePlace place}. */
     public void forward(Upstream box, Envelope route) {
         app = route.app();
-        if (!handling) { loop.shedder().resumed(); }
- if (takePlace(box.id(), app)) {
+
+        if (takePlace(box.id(), app)) {
             route.writeTo(request.headers());
             Envelope.writeReplyTimeout(edgesReplyTimeout, request.headers());
             forward(box);
@@ -486,8 +470,6 @@ public final class Exchange {
     String app() {
         return app;
     }
-
-    
 
     void replied() {
         observer.replied();

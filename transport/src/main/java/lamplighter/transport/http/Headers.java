@@ -137,8 +137,9 @@ public final class Headers {
             }
         }
         if (found != null) {
-            found.forEach(headers::remove); }
- return found != null;
+            found.forEach(headers::remove);
+        }
+        return found != null;
     }
 
     /** WebSocket is the one upgrade that is passed on: a tunnel of HTTP/2 would carry requests that nobody checked. */

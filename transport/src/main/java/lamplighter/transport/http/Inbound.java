@@ -111,7 +111,11 @@ final class Inbound extends Connection {
             reject(rejection);
         } else {
             exchange = new Exchange(this, loop, request);
-            exchange.arrive();
+            if (loop.isOnBox()) {
+                loop.handler().handle(exchange);
+            } else {
+                loop.shedder().arrive(new NewRequest(exchange, this, loop));
+            }
         }
     }
 
@@ -276,8 +280,6 @@ final class Inbound extends Connection {
     InetSocketAddress peer() {
         return peer;
     }
-
-    
 
     boolean isDraining() {
         return !loop.keepsConnections() || !takesRequests;

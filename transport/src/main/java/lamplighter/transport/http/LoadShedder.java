@@ -12,21 +12,20 @@ import java.util.function.LongSupplier;
  * of each pass every app begins a few. So a hot app's excess waits, and nobody waits behind it. An app whose queue has fallen a
  * second behind has its new requests refused, which is cheap.
  *
- * <p>Holding requests back relieves nothing while the work is something else, as after a lost site. So the busy apps together
- * may also begin as much as all other work of the pass (journal/shedding.md).
+ * <p>Holding requests back relieves nothing while the work is something else, as after a lost site. So the turns go on for
+ * a share of the time that the pass took (journal/shedding.md).
  */
 final class LoadShedder {
     private static final int BEGUN_AS_READ = 16;
     private static final int TURN = 8;
 
-    /** A TLS handshake takes about the CPU of this many requests. */
-    private static final int HANDSHAKE = 32;
+    private static final int SHARE_OF_PASS = 16;
 
     private static final long LATE_PASS = Duration.ofMillis(50).toNanos();
     private static final long LONGEST_WAIT = Duration.ofSeconds(1).toNanos();
 
     /** So that a pause costs no request. */
-    private static final long MOST_FOR_ONE_PASS = LONGEST_WAIT / 2;
+    private static final long MOST_FOR_ONE_PASS = LONGEST_WAIT / 4;
 
     /** A request whose head has just been read. */
     interface Arrival {
@@ -56,9 +55,6 @@ final class LoadShedder {
 
     private int read;
 
-    /** In requests. */
-    private int otherWork;
-
     LoadShedder(Consumer<Runnable> afterThisPass, LongSupplier clock) {
         this.afterThisPass = afterThisPass;
         this.clock = clock;
@@ -83,31 +79,19 @@ final class LoadShedder {
         }
     }
 
-    /** A request that was held goes on. */
-    void resumed() {
-        otherWork++;
-    }
-
-    /** A connection to a box has been made. */
-    void shookHands() {
-        otherWork += HANDSHAKE;
-    }
-
     /** Whether the loop is busy, and this pass or the last has taken long. */
     boolean isLate() {
         return timing && Math.max(lastPass, clock.getAsLong() - passBegan) > LATE_PASS;
     }
 
     private void endPass() {
-        for (int apps = queues.size(); apps > 0; apps--) {
-            int begun = takeTurn();
-            otherWork += begun < TURN ? begun : 0;
+        long turnsBegan = clock.getAsLong();
+        long share = Math.min(turnsBegan - passBegan, LONGEST_WAIT) / SHARE_OF_PASS;
+        for (int unserved = queues.size();
+                !queues.isEmpty() && (unserved > 0 || clock.getAsLong() - turnsBegan < share);
+                unserved--) {
+            takeTurn();
         }
-        while (otherWork >= TURN && !queues.isEmpty()) {
-            int begun = takeTurn();
-            otherWork -= begun;
-        }
-        otherWork = 0;
         read = 0;
         long now = clock.getAsLong();
         lastPass = now - passBegan;
@@ -119,8 +103,8 @@ final class LoadShedder {
         }
     }
 
-    /** Begins a few requests of the app whose turn it is, and returns how many. One that begins may make another arrive. */
-    private int takeTurn() {
+    /** Begins a few requests of the app whose turn it is. One that begins may make another arrive. */
+    private void takeTurn() {
         String app = queues.firstEntry().getKey();
         ArrayDeque<Queued> queue = queues.firstEntry().getValue();
         queues.putLast(app, queue);
@@ -135,6 +119,5 @@ final class LoadShedder {
                 next.begin();
             }
         }
-        return begun;
     }
 }

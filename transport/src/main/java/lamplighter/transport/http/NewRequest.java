@@ -41,7 +41,7 @@ final class NewRequest implements LoadShedder.Arrival, Observer {
     public void begin() {
         ended();
         try {
-            exchange.handle();
+            loop.handler().handle(exchange);
         } catch (RuntimeException e) {
             inbound.channel().pipeline().fireExceptionCaught(e); // It must not cost the others their turns.
         }

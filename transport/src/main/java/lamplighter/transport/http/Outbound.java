@@ -26,7 +26,7 @@ final class Outbound extends Connection {
     private final Upstream upstream;
     private final ReplyDecoder decoder;
     private @Nullable Attempt attempt;
-    
+
     private boolean broken;
     private boolean inputIntact = true;
     private boolean lingering;
@@ -58,12 +58,10 @@ final class Outbound extends Connection {
         decoder.expectReply(headRequest);
     }
 
-    
-
     void giveBack() {
         flush();
         attempt = null;
-        
+
         decoder.expectNothing();
         setReading(true);
         idleSince = System.nanoTime();
@@ -121,7 +119,7 @@ final class Outbound extends Connection {
     public void channelRead(ChannelHandlerContext context, Object piece) {
         if (attempt != null) {
             attempt.received(piece);
-        
+
         } else {
             ReferenceCountUtil.release(piece);
             if (!lingering) {
@@ -149,7 +147,6 @@ final class Outbound extends Connection {
         pool.remove(this);
         if (attempt != null) {
             attempt.fail("the connection closed");
-        
         }
     }
 

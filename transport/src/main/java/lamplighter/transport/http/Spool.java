@@ -1,7 +1,5 @@
 package lamplighter.transport.http;
 
-import java.nio.file.Path;
-
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -9,11 +7,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.DefaultFileRegion;
-import java.io.File;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -32,12 +30,12 @@ final class Spool {
     /** For all uploads together. */
     static final int ROOM_MEBIBYTES = 4096;
 
-    
     private static final int MOST_UNWRITTEN = 128 * 1024;
     private static final Executor DISK = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("spool").daemon().factory());
 
-    private final Loop loop; private final Path folder;
+    private final Loop loop;
+    private final Path folder;
     private final String app;
     private final Runnable written;
     private final Consumer<Rejection> failed;
@@ -48,7 +46,8 @@ final class Spool {
     private volatile @Nullable FileChannel file;
 
     Spool(Loop loop, Path folder, String app, Runnable written, Consumer<Rejection> failed) {
-        this.loop = loop; this.folder = folder;
+        this.loop = loop;
+        this.folder = folder;
         this.app = app;
         this.written = written;
         this.failed = failed;
@@ -80,7 +79,7 @@ final class Spool {
             FileChannel open = file;
             if (open == null) {
                 Path name = Files.createTempFile(Files.createDirectories(folder), "upload", null);
- open = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
+                open = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
                 file = open;
             }
             if (folder.toFile().getUsableSpace() < open.size()) {

@@ -16,6 +16,7 @@ class LoadShedderTest {
     private final List<String> begun = new ArrayList<>();
     private final List<String> refused = new ArrayList<>();
     private long now;
+    private Duration costOfBeginning = Duration.ofMillis(4);
     private boolean hasRoom = true;
     private final LoadShedder shedder = new LoadShedder(afterPass::add, () -> now);
 
@@ -45,6 +46,7 @@ class LoadShedderTest {
         @Override
         public void begin() {
             begun.add(app);
+            now += costOfBeginning.toNanos();
         }
 
         @Override
@@ -54,7 +56,8 @@ class LoadShedderTest {
     }
 
     private List<Request> arrive(String app, int count) {
-        List<Request> requests = IntStream.range(0, count).mapToObj(_ -> new Request(app)).toList();
+        List<Request> requests =
+                IntStream.range(0, count).mapToObj(_ -> new Request(app)).toList();
         requests.forEach(shedder::arrive);
         return requests;
     }
@@ -75,7 +78,7 @@ class LoadShedderTest {
         int served = pass(100, 100);
         for (int i = 0; i < 200; i++) {
             assertThat(pass(100, 100)).isEqualTo(8);
-            assertThat(refused.isEmpty()).isEqualTo(i < 10);
+            assertThat(refused.isEmpty()).as("for the first second").isEqualTo(i < 6);
         }
         assertThat(refused).containsOnly("hot");
         served += 200 * 8 + IntStream.range(0, 200).map(_ -> pass(0, 1)).sum();
@@ -90,6 +93,7 @@ class LoadShedderTest {
     /** As traced on an edge whose fleet had lost a site: a hundred requests in each pass, a fifth of them one app's. */
     @Test
     void aLoopThatIsSlowForManyAppsHoldsNoneOfTheBusiestBack() {
+        costOfBeginning = Duration.ofNanos(200_000);
         for (int i = 0; i < 30; i++) {
             IntStream.range(0, 80).forEach(other -> arrive("app-" + other, 1));
             assertThat(pass(20, 400)).isEqualTo(20);
@@ -97,20 +101,16 @@ class LoadShedderTest {
     }
 
     @Test
-    void aLoopThatIsSlowWithHandshakesOrHeldRequestsHoldsNothingOfItsOnlyBusyAppBack() {
+    void aLoopThatIsSlowWithOtherWorkHoldsNothingOfItsOnlyBusyAppBack() {
+        costOfBeginning = Duration.ofNanos(200_000);
         for (int i = 0; i < 30; i++) {
-            IntStream.range(0, 5).forEach(_ -> shedder.shookHands());
-            assertThat(pass(100, 400)).isEqualTo(100);
-        }
-        for (int i = 0; i < 30; i++) {
-            IntStream.range(0, 200).forEach(_ -> shedder.resumed());
             assertThat(pass(100, 400)).isEqualTo(100);
         }
     }
 
     @Test
     void aLoneHotAppIsRefusedThoughItHasOnlyAFewTooManyInEachPass() {
-        IntStream.range(0, 10).forEach(_ -> pass(25, 400));
+        IntStream.range(0, 20).forEach(_ -> pass(25, 400));
         assertThat(refused).containsOnly("hot");
     }
 
@@ -125,8 +125,10 @@ class LoadShedderTest {
 
     @Test
     void neitherPausesNorBurstsCostARequest() {
+        costOfBeginning = Duration.ofNanos(200_000);
         for (int pause = 0; pause < 5; pause++) {
-            int served = pass(1000, 40_000) + IntStream.range(0, 200).map(_ -> pass(1, 2)).sum();
+            int served = pass(1000, 40_000)
+                    + IntStream.range(0, 200).map(_ -> pass(1, 2)).sum();
             assertThat(served).isEqualTo(1200);
         }
     }
