@@ -51,9 +51,9 @@ def report(name: str, **figures: float) -> None:
     print(json.dumps({name: {key: round(value, 2) for key, value in figures.items()}}), flush=True)
 
 
-def megabytes(pids: Sequence[int], field: str) -> int:
-    """Adds up a field of the processes' status."""
-    return sum(int(Path(f"/proc/{pid}/status").read_text().split(field + ":")[1].split()[0]) for pid in pids) >> 10
+def megabytes(pids: Sequence[int], field: str, file: str = "status") -> int:
+    """Adds up a field of the processes' files under /proc."""
+    return sum(int(Path(f"/proc/{pid}/{file}").read_text().split(field + ":")[1].split()[0]) for pid in pids) >> 10
 
 
 def churn(
@@ -85,6 +85,7 @@ class Bench:
     """A store and three boxes, and the release that runs on them."""
 
     def __init__(self, fleet: Fleet, program: Path) -> None:
+        """Starts them."""
         self.fleet, self.program = fleet, program
         self.start(Node(fleet, "store", "store", ["--profile", "reference"]), "/healthz")
         self.run("init")
@@ -149,7 +150,7 @@ def main() -> None:
         edge, box = bench.new_edge(sample), bench.boxes[0]
         if args.hostnames <= 100_000 and api(box, "GET", "/v1/hostnames") != 200:
             raise SystemExit("a box did not list its hostnames")
-        report("box", apps=args.hostnames // BOXES, peak_mb=megabytes(box.pids("agent_and_guard"), "VmHWM"))
+        report("box", apps=args.hostnames // BOXES, pss_mb=megabytes(box.pids("agent_and_guard"), "Pss", "smaps_rollup"))
         names = [f"{random.getrandbits(64):x}.new.example" for _ in range(args.rate * CHURN_S)]
         if "churn" not in args.skip:
             churn(
