@@ -24,6 +24,9 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     private int[] addresses = new int[8];
     private int size;
 
+    @SuppressWarnings("UnusedVariable") // Without it, the compiler would drop the reads.
+    private int warmed;
+
     public PackedList(BiConsumer<Packer, T> pack, Function<Unpacker, T> unpack) {
         this.pack = pack;
         this.unpack = unpack;
@@ -53,6 +56,17 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     /** Unlike {@link List#set}, it does not unpack the old element. */
     public void replace(int index, T element) {
         addresses[Objects.checkIndex(index, size)] = store(element);
+    }
+
+    /**
+     * Brings these into the processor's cache. Their reads do not depend on each other, so they wait for memory together, where
+     * unpacking each in turn would wait for each.
+     */
+    public void warm(int[] indexes) {
+        int[] found = Arrays.stream(indexes).map(index -> addresses[index]).toArray();
+        for (int address : found) {
+            warmed += chunks.get(address >>> OFFSET_BITS).array()[address & (CHUNK - 1)];
+        }
     }
 
     private int store(T element) {

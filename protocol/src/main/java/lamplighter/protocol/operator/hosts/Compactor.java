@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
+import java.time.Duration;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -30,7 +32,8 @@ final class Compactor {
     private final Progress progress;
     private final Consumer<Page> written;
     private final List<PageRef> pages = new ArrayList<>();
-    private boolean overtaken;
+    private CompletableFuture<Void> lastTurn = Futures.done();
+private boolean overtaken;
     private long done;
     private long total;
 
@@ -74,7 +77,13 @@ final class Compactor {
                 .thenCompose(read -> overtaken
                         ? Futures.done()
                         : Fanout.each(
-                                () -> leaf.successors(old == null ? null : read.loaded(old)), AT_ONCE, this::write));
+                                () -> leaf.successors(old == null ? null : read.loaded(old)), AT_ONCE, page -> write(page).thenCompose(_ -> nextTurn())));
+    }
+
+    /** Making each page in a task of its own lets timers and replies through between them. */
+    private CompletableFuture<Void> nextTurn() {
+        lastTurn = lastTurn.thenCompose(_ -> Futures.sleep(session.context(), Duration.ofMillis(1)));
+        return lastTurn;
     }
 
     private CompletableFuture<Catalog> read(List<PageRef> refs) {

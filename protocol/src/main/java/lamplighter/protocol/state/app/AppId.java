@@ -1,5 +1,9 @@
 package lamplighter.protocol.state.app;
 
+import java.util.HexFormat;
+
+import com.google.common.base.CharMatcher;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import lamplighter.protocol.kernel.Context;
@@ -11,6 +15,7 @@ import lamplighter.protocol.kernel.Context;
 public record AppId(@JsonValue String text) implements Comparable<AppId> {
     private static final int DIGITS = 32;
 
+
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public AppId {
         if (!isValid(text)) {
@@ -21,8 +26,7 @@ public record AppId(@JsonValue String text) implements Comparable<AppId> {
     public static boolean isValid(String text) {
         boolean valid = text.length() == DIGITS;
         for (int i = 0; valid && i < DIGITS; i++) {
-            char digit = text.charAt(i);
-            valid = (digit >= '0' && digit <= '9') || (digit >= 'a' && digit <= 'f');
+            valid = HexFormat.isHexDigit(text.charAt(i)) && !Character.isUpperCase(text.charAt(i));
         }
         return valid;
     }

@@ -25,7 +25,7 @@ public final class ChangedRows {
         }
     }
 
-    private final List<String> names = new PackedList<>(Packer::name, Unpacker::name);
+    private final PackedList<String> names = new PackedList<>(Packer::name, Unpacker::name);
     private final HashIndex<String> numbers = new HashIndex<>(names::get);
     private final PackedList<byte[]> packed = new PackedList<>(
             (out, rows) -> {
@@ -84,7 +84,10 @@ public final class ChangedRows {
         return unsettled;
     }
 
-    byte[] packed(int number) {
+    /** See {@link PackedList#warm}. */
+void warm(int[] some) { names.warm(some); packed.warm(some); }
+
+byte[] packed(int number) {
         close();
         return packed.get(number);
     }

@@ -15,7 +15,9 @@ final class SortedChanges {
     /** A key is a position whose low bits have given way to the number of a name. */
     private static final long NUMBER = (1 << 26) - 1;
 
-    private final ChangedRows changes;
+    private static final int WARMED = 128;
+
+private final ChangedRows changes;
 
     /** The names whose rows are all settled, not gone, and at the same positions. They need not be parsed again. */
     private final BitSet plain = new BitSet();
@@ -45,6 +47,7 @@ final class SortedChanges {
         int end = end(range);
         return Iterators.concat(new AbstractIterator<Iterator<Entry>>() {
             private int next = start(range);
+private int warmTo = next;
 
             // The next keys that differ only in their numbers.
             @Override
@@ -54,7 +57,11 @@ final class SortedChanges {
                 }
                 var entries = new ArrayList<Entry>(1);
                 for (long last = keys[next] | NUMBER; next < end && keys[next] <= last; next++) {
-                    Entry entry = entryOf(keys[next]);
+                    if (next == warmTo) {
+ warmTo = Math.min(end, next + WARMED);
+ changes.warm(Arrays.stream(keys, next, warmTo).mapToInt(key -> (int) (key & NUMBER)).toArray());
+}
+Entry entry = entryOf(keys[next]);
                     if (range.contains(entry.position)) {
                         entries.add(entry);
                     }
