@@ -117,6 +117,8 @@ class Bench:
         time.sleep(3)
         report("status", **self.run("status"))
         report("hosts add", **self.run("hosts", "add", "one-more.example"))
+        # From now on each new app must be raised above this one's generation, as in any fleet that has been in use.
+        report("apps delete", **self.run("apps", "delete", "one-more.example"))
 
     def new_edge(self, sample: Sequence[str]) -> Node:
         """Starts an edge, and has it wake some apps."""

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator.hosts;
 
+import lamplighter.protocol.state.app.FormerLife;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -184,7 +186,7 @@ final class Addition {
         void check(Assignment assignment, int index) {
             String hostname = assignment.hostname();
             int twin = byHostname.putIfAbsent(hostname, index);
-            String fault = draft.granted(hostname) == null ? fault(assignment) : null;
+            String fault = draft.granted(hostname) == null ? fault(assignment, draft.app(assignment.appOrDefault())) : null;
             String conflict = conflict(draft, assignment, twin == index ? null : assignments.get(twin));
             conflict = conflict != null ? conflict : apps.objectionTo(assignment);
             if (fault != null) {
@@ -233,9 +235,9 @@ final class Addition {
     }
 
     /** Only for new hostnames, so that one that is in the catalog can always be exported, imported and moved. */
-    private static @Nullable String fault(Assignment assignment) {
+    private static @Nullable String fault(Assignment assignment, @Nullable AppRow app) {
         String hostname = assignment.hostname();
-        if (Hostname.coversPublicSuffix(hostname)) {
+        if (Hostname.coversPublicSuffix(hostname) && !(app == null && isFromAnOldRelease(assignment))) {
             return "%s would cover everybody's domains, since %s is a public suffix"
                     .formatted(hostname, hostname.substring(2));
         }
@@ -244,6 +246,12 @@ final class Addition {
                     .formatted(hostname, hostname.substring(1));
         }
         return null;
+    }
+
+    /** Releases up to 0.3.0 took such wildcards. Only the conversion of a bucket gives an app an id of this kind. */
+    private static boolean isFromAnOldRelease(Assignment assignment) {
+        AppId id = assignment.id();
+        return id != null && FormerLife.in(id.text(), assignment.appOrDefault()).isPresent();
     }
 
     private @Nullable String conflict(CatalogDraft draft, Assignment assignment, @Nullable Assignment twin) {

@@ -56,9 +56,10 @@ public final class OwnerSurvey {
     /** Reads the beats of the members of the roster last read, and of any box that waits to join. */
     static CompletableFuture<OwnerSurvey> begin(Session session, Progress progress) {
         var survey = new OwnerSurvey(session, session.rosters().roster(), progress);
-        return Futures.list(session.context(), Beat.PREFIX)
+        var directory = Futures.object(session.context(), EdgeDirectory.KEY);
+return Futures.list(session.context(), Beat.PREFIX)
                 .thenCompose(survey::readListed)
-                .thenCompose(_ -> Futures.object(session.context(), EdgeDirectory.KEY))
+                .thenCompose(_ -> directory)
                 .thenApply(edges -> {
                     survey.reach = ReachReports.in(edges.orElse(null), survey.roster);
                     return survey.compare();

@@ -21,11 +21,9 @@ final class PageCheck {
 
     private PageCheck() {}
 
-    static CompletableFuture<Catalog> run(Session session) {
+    static CompletableFuture<Catalog> run(Session session, CompletableFuture<Catalog> read) {
         var listed = Futures.list(session.context(), PageRef.NAME_LEAVES);
-        return session.catalogs()
-                .head()
-                .thenCompose(catalog -> listed.thenCompose(listing -> {
+        return read.thenCompose(catalog -> listed.thenCompose(listing -> {
                     var tags = new HashMap<String, ETag>();
                     listing.entries().forEach(entry -> tags.put(entry.key(), entry.tag()));
                     return session.catalogs()
