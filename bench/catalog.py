@@ -1,6 +1,6 @@
 """Times a catalog of any size on real processes, on a store with the reference latency, and checks every answer.
 
-python3 -m bench.catalog [--release FOLDER] [--hostnames N] [--rate N] [--skip STEP,...]
+python3 -m bench.catalog [--release FOLDER] [--hostnames N] [--rate N] [--edges N] [--skip STEP,...]
 """
 
 from __future__ import annotations
@@ -120,10 +120,10 @@ class Bench:
         # From now on each new app must be raised above this one's generation, as in any fleet that has been in use.
         report("apps delete", **self.run("apps", "delete", "one-more.example"))
 
-    def new_edge(self, sample: Sequence[str]) -> Node:
+    def new_edge(self, name: str, sample: Sequence[str]) -> Node:
         """Starts an edge, and has it wake some apps."""
         began = time.monotonic()
-        edge = self.start(Node(self.fleet, "edge", "edge-1", ["--admin-token", TOKEN], pool="dc"))
+        edge = self.start(Node(self.fleet, "edge", name, ["--admin-token", TOKEN], pool="dc"))
         statuses = {visit(edge, sample[0])}
         took = time.monotonic() - began
         statuses |= {visit(edge, hostname) for hostname in sample}
@@ -139,6 +139,7 @@ def main() -> None:
     parser.add_argument("--release", type=Path, default=LAUNCHER.parents[1])
     parser.add_argument("--hostnames", type=int, default=40_000)
     parser.add_argument("--rate", type=int, default=200, help="creations, and then deletions, a second")
+    parser.add_argument("--edges", type=int, default=1, help="that share the changes")
     parser.add_argument("--skip", default="", help="any of churn, definitions, export")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, closing(Fleet(Path(folder) / "fleet", "bench-secret")) as fleet:
@@ -149,30 +150,33 @@ def main() -> None:
             sample = file.read(100_000).split()[: BOXES * AWAKE_ON_A_BOX]
         bench = Bench(fleet, args.release.resolve() / "bin/lamplighter")
         bench.fill(hostnames)
-        edge, box = bench.new_edge(sample), bench.boxes[0]
+        edges = [bench.new_edge(f"edge-{i}", sample) for i in range(args.edges)]
+        edge, box = edges[0], bench.boxes[0]
         if args.hostnames <= 100_000 and api(box, "GET", "/v1/hostnames") != 200:
             raise SystemExit("a box did not list its hostnames")
-        report("box", apps=args.hostnames // BOXES, pss_mb=megabytes(box.pids("agent_and_guard"), "Pss", "smaps_rollup"))
+        report(
+            "box", apps=args.hostnames // BOXES, pss_mb=megabytes(box.pids("agent_and_guard"), "Pss", "smaps_rollup")
+        )
         names = [f"{random.getrandbits(64):x}.new.example" for _ in range(args.rate * CHURN_S)]
         if "churn" not in args.skip:
             churn(
                 "create",
                 names,
                 args.rate,
-                lambda name: api(edge, "PUT", f"/v1/hostnames/{name}"),
+                lambda name: api(random.choice(edges), "PUT", f"/v1/hostnames/{name}"),
                 lambda name: visit(edge, name) == 200,
             )
             churn(
                 "delete",
                 names,
                 args.rate,
-                lambda name: api(edge, "DELETE", f"/v1/apps/{name}"),
+                lambda name: api(random.choice(edges), "DELETE", f"/v1/apps/{name}"),
                 lambda name: visit(edge, name) == 404,
             )
         if "definitions" not in args.skip:
 
             def create(name: str) -> int:
-                return api(edge, "POST", "/v1/apps", {"app": name, "definition": DEFINITION})
+                return api(random.choice(edges), "POST", "/v1/apps", {"app": name, "definition": DEFINITION})
 
             churn("create_defined", names, args.rate, create, lambda name: create(name) == 409)
         report("edge_afterwards", peak_mb=megabytes(edge.pids("agent"), "VmHWM"))

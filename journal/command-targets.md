@@ -56,7 +56,6 @@ step with the export and both edges as expected.
 
 - A command that stalls before its first read acts on what it then finds. An edge drops it if its client has gone; a stopped process at a terminal has no such sign.
 - An addition that stalls while its hostname is added, removed and collected finds no trace of that, and adds it.
-- A writer that dies holding a reservation holds other changes for up to 60 s. That costs time only. Renewing a short one would change the head under the commit that it protects.
   Renewing it in another object was weighed, and not built: a writer of a million rows is busy for seconds at a time, so the wait could fall only to about 10 s, from the usual 12 to 32 s.
 
 `operator.KnownGapsTest` shows the last, and an abandoned removal that ends as an exact name. No mark can prevent that while an edge of 0.4.0 may finish the move. The name then goes to the app that its wildcard would have sent it to.

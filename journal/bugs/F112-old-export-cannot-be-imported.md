@@ -7,7 +7,9 @@ that export is refused, with its line.
 
 **Cause.** Such a wildcard is refused unless the catalog has it already.
 
-**Fix.** Not fixed. Two promises meet: an export can be imported, and such a wildcard is refused. An empty catalog cannot tell
+**Fix.** An export by 0.6.0 is imported: its row has an id that only the conversion of an old bucket makes (`WildcardsTest`).
+
+An export by an earlier release has no ids, and is still refused. Two promises meet: an export can be imported, and such a wildcard is refused. An empty catalog cannot tell
 that file from one that a person typed. The refusal loses nothing, and the file imports once the line is removed.
 
 **Tried and weighed.** A mark in the export could be typed as easily, and would change a format that scripts read. Allowing it in the first change after a `recover` would depend

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
             "  orphan-wait=D     0s to 60s. How long edges hold a request for a hostname whose box is known dead.",
             "  retry-reads=on|off  Whether a GET or HEAD that a dead box left unanswered goes to the next owner.",
             "  secret-key=age1...  The public key that new secrets are sealed to; see 'lamplighter secrets keygen'.",
-            "  slots=N           How many objects new apps are spread over. Only setting a budget can lower it.",
+            "  slots=N           How many objects the apps are spread over. Raising it moves apps; only a budget can lower it.",
             "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
         })
 final class SetCommand extends OperatorCommand {

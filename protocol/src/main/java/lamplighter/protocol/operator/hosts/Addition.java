@@ -1,7 +1,5 @@
 package lamplighter.protocol.operator.hosts;
 
-import lamplighter.protocol.state.app.FormerLife;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.app.FormerLife;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
@@ -186,7 +185,8 @@ final class Addition {
         void check(Assignment assignment, int index) {
             String hostname = assignment.hostname();
             int twin = byHostname.putIfAbsent(hostname, index);
-            String fault = draft.granted(hostname) == null ? fault(assignment, draft.app(assignment.appOrDefault())) : null;
+            String fault =
+                    draft.granted(hostname) == null ? fault(assignment, draft.app(assignment.appOrDefault())) : null;
             String conflict = conflict(draft, assignment, twin == index ? null : assignments.get(twin));
             conflict = conflict != null ? conflict : apps.objectionTo(assignment);
             if (fault != null) {

@@ -1,9 +1,8 @@
 package lamplighter.protocol.operator.hosts;
 
-import java.time.Duration;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +32,7 @@ final class Compactor {
     private final Consumer<Page> written;
     private final List<PageRef> pages = new ArrayList<>();
     private CompletableFuture<Void> lastTurn = Futures.done();
-private boolean overtaken;
+    private boolean overtaken;
     private long done;
     private long total;
 
@@ -77,7 +76,9 @@ private boolean overtaken;
                 .thenCompose(read -> overtaken
                         ? Futures.done()
                         : Fanout.each(
-                                () -> leaf.successors(old == null ? null : read.loaded(old)), AT_ONCE, page -> write(page).thenCompose(_ -> nextTurn())));
+                                () -> leaf.successors(old == null ? null : read.loaded(old)),
+                                AT_ONCE,
+                                page -> write(page).thenCompose(_ -> nextTurn())));
     }
 
     /** Making each page in a task of its own lets timers and replies through between them. */

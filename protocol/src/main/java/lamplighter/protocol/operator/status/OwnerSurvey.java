@@ -57,7 +57,7 @@ public final class OwnerSurvey {
     static CompletableFuture<OwnerSurvey> begin(Session session, Progress progress) {
         var survey = new OwnerSurvey(session, session.rosters().roster(), progress);
         var directory = Futures.object(session.context(), EdgeDirectory.KEY);
-return Futures.list(session.context(), Beat.PREFIX)
+        return Futures.list(session.context(), Beat.PREFIX)
                 .thenCompose(survey::readListed)
                 .thenCompose(_ -> directory)
                 .thenApply(edges -> {

@@ -24,26 +24,24 @@ final class PageCheck {
     static CompletableFuture<Catalog> run(Session session, CompletableFuture<Catalog> read) {
         var listed = Futures.list(session.context(), PageRef.NAME_LEAVES);
         return read.thenCompose(catalog -> listed.thenCompose(listing -> {
-                    var tags = new HashMap<String, ETag>();
-                    listing.entries().forEach(entry -> tags.put(entry.key(), entry.tag()));
-                    return session.catalogs()
-                            .load(
-                                    catalog,
-                                    head -> {
-                                        var pages = new ArrayList<>(head.pagesOf(Range.NAMES));
-                                        Collections.shuffle(
-                                                pages, session.context().random());
-                                        return IntStream.range(0, pages.size())
-                                                .filter(i -> {
-                                                    ETag tag = tags.get(
-                                                            pages.get(i).key());
-                                                    return i < SAMPLED
-                                                            || tag == null
-                                                            || !pages.get(i).isStoredAs(tag);
-                                                })
-                                                .mapToObj(pages::get);
-                                    },
-                                    catalog);
-                }));
+            var tags = new HashMap<String, ETag>();
+            listing.entries().forEach(entry -> tags.put(entry.key(), entry.tag()));
+            return session.catalogs()
+                    .load(
+                            catalog,
+                            head -> {
+                                var pages = new ArrayList<>(head.pagesOf(Range.NAMES));
+                                Collections.shuffle(pages, session.context().random());
+                                return IntStream.range(0, pages.size())
+                                        .filter(i -> {
+                                            ETag tag = tags.get(pages.get(i).key());
+                                            return i < SAMPLED
+                                                    || tag == null
+                                                    || !pages.get(i).isStoredAs(tag);
+                                        })
+                                        .mapToObj(pages::get);
+                            },
+                            catalog);
+        }));
     }
 }

@@ -69,16 +69,17 @@ public record Status(
     public static CompletableFuture<Status> read(Context context, Progress progress) {
         return Session.once(context, session -> {
             var head = session.catalogs().head();
-var _ = session.refreshRoster(); // The read that counts is then a single call.
-var names = PageCheck.run(session, head)
+            var _ = session.refreshRoster(); // The read that counts is then a single call.
+            var names = PageCheck.run(session, head)
                     .thenCompose(catalog -> session.catalogs().following(catalog, Listing::neededForMoving));
             var lost = LostApps.list(session)
                     .thenApply(apps -> apps.stream().map(AppRow::name).toList());
             // The catalog comes first: its slots were opened before it was written.
             return head.handle((_, _) -> true)
- .thenCompose(_ -> session.rosterEvenIfHalted())
- .thenCompose(_ -> OwnerSurvey.begin(session, progress))
- .thenCompose(survey -> names.thenCompose(catalog -> lost.thenCompose(apps -> round(session, survey, catalog, catalog, apps))));
+                    .thenCompose(_ -> session.rosterEvenIfHalted())
+                    .thenCompose(_ -> OwnerSurvey.begin(session, progress))
+                    .thenCompose(survey -> names.thenCompose(
+                            catalog -> lost.thenCompose(apps -> round(session, survey, catalog, catalog, apps))));
         });
     }
 

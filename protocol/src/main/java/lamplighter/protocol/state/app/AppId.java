@@ -1,11 +1,8 @@
 package lamplighter.protocol.state.app;
 
-import java.util.HexFormat;
-
-import com.google.common.base.CharMatcher;
-
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.HexFormat;
 import lamplighter.protocol.kernel.Context;
 
 /**
@@ -14,7 +11,6 @@ import lamplighter.protocol.kernel.Context;
  */
 public record AppId(@JsonValue String text) implements Comparable<AppId> {
     private static final int DIGITS = 32;
-
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public AppId {

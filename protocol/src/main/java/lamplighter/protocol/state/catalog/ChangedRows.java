@@ -85,9 +85,12 @@ public final class ChangedRows {
     }
 
     /** See {@link PackedList#warm}. */
-void warm(int[] some) { names.warm(some); packed.warm(some); }
+    void warm(int[] some) {
+        names.warm(some);
+        packed.warm(some);
+    }
 
-byte[] packed(int number) {
+    byte[] packed(int number) {
         close();
         return packed.get(number);
     }

@@ -17,7 +17,7 @@ final class SortedChanges {
 
     private static final int WARMED = 128;
 
-private final ChangedRows changes;
+    private final ChangedRows changes;
 
     /** The names whose rows are all settled, not gone, and at the same positions. They need not be parsed again. */
     private final BitSet plain = new BitSet();
@@ -47,7 +47,7 @@ private final ChangedRows changes;
         int end = end(range);
         return Iterators.concat(new AbstractIterator<Iterator<Entry>>() {
             private int next = start(range);
-private int warmTo = next;
+            private int warmTo = next;
 
             // The next keys that differ only in their numbers.
             @Override
@@ -58,10 +58,12 @@ private int warmTo = next;
                 var entries = new ArrayList<Entry>(1);
                 for (long last = keys[next] | NUMBER; next < end && keys[next] <= last; next++) {
                     if (next == warmTo) {
- warmTo = Math.min(end, next + WARMED);
- changes.warm(Arrays.stream(keys, next, warmTo).mapToInt(key -> (int) (key & NUMBER)).toArray());
-}
-Entry entry = entryOf(keys[next]);
+                        warmTo = Math.min(end, next + WARMED);
+                        changes.warm(Arrays.stream(keys, next, warmTo)
+                                .mapToInt(key -> (int) (key & NUMBER))
+                                .toArray());
+                    }
+                    Entry entry = entryOf(keys[next]);
                     if (range.contains(entry.position)) {
                         entries.add(entry);
                     }

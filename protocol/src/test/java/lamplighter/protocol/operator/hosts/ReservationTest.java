@@ -27,7 +27,10 @@ class ReservationTest {
         var slow = new HeldCalls(importer.context()) {
             @Override
             public void put(Write write, Consumer<PutResult> reply) {
-                importer.context().after(Duration.ofSeconds(write.key().startsWith(PageRef.PREFIX) ? 20 : 0), () -> super.put(write, reply));
+                importer.context()
+                        .after(
+                                Duration.ofSeconds(write.key().startsWith(PageRef.PREFIX) ? 20 : 0),
+                                () -> super.put(write, reply));
             }
         };
         imported = new HostChanges(slow.context()).add(TestCluster.numbered("a", 5000), false, Progress.NONE);

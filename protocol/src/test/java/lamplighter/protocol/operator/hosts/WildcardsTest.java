@@ -10,6 +10,8 @@ import java.util.List;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.FormerLife;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,18 @@ class WildcardsTest {
     @ValueSource(strings = {"*.shop.co.uk", "*.github.io", "*.localhost", "*.internal", "*.a_b.com"})
     void aWildcardMayCoverWhatOneOwnerHas(String wildcard) {
         assertThat(cluster.add(wildcard, null).added()).isOne();
+    }
+
+    @Test
+    void butTheExportOfAConvertedCatalogThatHadOneCanBeImported() {
+        var id = new FormerLife(0, FormerLife.Kind.UNDELETED, 0, false).id("old-cluster", "uk");
+
+        assertThatThrownBy(() -> cluster.add(List.of(new Assignment("*.co.uk", "uk", AppId.random(cluster.context)))))
+                .hasMessageContaining("public suffix");
+        assertThat(cluster.add(List.of(new Assignment("*.co.uk", "uk", id))).added())
+                .isOne();
+        assertThatThrownBy(() -> cluster.add(List.of(new Assignment("*.com", "uk", id))))
+                .hasMessageContaining("public suffix");
     }
 
     @Test

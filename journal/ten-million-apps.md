@@ -1,0 +1,1 @@
+# Ten million apps
