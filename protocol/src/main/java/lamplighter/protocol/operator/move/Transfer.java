@@ -70,15 +70,15 @@ public final class Transfer {
     /** The roster goes first, since every node reads it. Completes with the number of keys carried. */
     CompletableFuture<Long> run() {
         return carry(RosterHead.KEY)
-                .thenCompose(_ -> pass(key -> !key.startsWith(Beat.PREFIX)))
+                
                 .thenCompose(_ -> awaitMembers(source.now()))
-                .thenCompose(_ -> Futures.until(source, Duration.ZERO, () -> pass(_ -> true)))
+                .thenCompose(_ -> Futures.until(source, Duration.ZERO, this::pass))
                 .thenApply(_ -> carried);
     }
 
     /**
      * A member's beat is left to its box, or to the warden that seals it. A copy would be a new version, whose lease would have to be
-     * waited out again. This also leaves no live box behind.
+     * waited out again. This also leaves no live box behind, and keeps the mover out of the way while they cross.
      */
     private CompletableFuture<Void> awaitMembers(LocalTick began) {
         Set<String> beats =
@@ -98,14 +98,14 @@ public final class Transfer {
     }
 
     /** Completes with whether all that it listed had been frozen before. */
-    private CompletableFuture<Boolean> pass(Predicate<String> wanted) {
+    private CompletableFuture<Boolean> pass() {
         foundUnfrozen = false;
         Duration pace = Spans.ofSeconds(
                 AT_ONCE * REQUESTS_PER_KEY / (SHARE * roster.timings().spareRate()));
         return remaining("")
                 .thenApply(left -> left.entries().stream()
                         .map(ListResult.Entry::key)
-                        .filter(wanted)
+                        
                         .toList())
                 .thenCompose(keys -> Session.each(
                         keys,

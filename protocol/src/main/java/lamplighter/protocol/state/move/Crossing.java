@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A writer takes its own key through both steps, so nobody ever waits for the mover. The target's clock is the one that counts.
  *
- * <p>What the source holds counts only if the target, asked afterwards, still awaits this move. Once it is over, a key that the
+ * <p>A frozen version counts, and a key is frozen, only if the target, asked afterwards, still awaits this move. Once it is over, a key that the
  * target lacks has been deleted, and the source may hold anything.
  */
 public final class Crossing implements Bucket {
@@ -84,7 +84,8 @@ public final class Crossing implements Bucket {
                         reply.accept(again);
                     }
                 });
-            case GetResult.Found _, GetResult.Missing _, GetResult.Unchanged _ -> answer.run();
+            case GetResult.Found found -> reply.accept(show(key, found, known, missing.now()));
+ case GetResult.Missing _, GetResult.Unchanged _ -> answer.run();
         }
     }
 

@@ -57,6 +57,9 @@ public final class MovingBucket implements Bucket {
     private @Nullable Route route;
     private boolean over;
 
+ /** Whether the cluster is still on its way to this bucket, so that a missing key is no sign of a move. */
+ private boolean arriving;
+
     /**
      * @param context on the cluster's part of the bucket that the node was started with
      * @param moved hears of each move that the node has followed to its end
@@ -89,7 +92,7 @@ public final class MovingBucket implements Bucket {
                         Failure.Kind.UNAVAILABLE,
                         "the cluster has moved to another bucket, and " + BucketMove.KEY + " no longer says which");
                 lookForMove(reply::accept, again, () -> reply.accept(lost));
-            } else if (result instanceof GetResult.Missing && !key.equals(BucketMove.KEY)) {
+            } else if (result instanceof GetResult.Missing && !key.equals(BucketMove.KEY) && !arriving) {
                 lookForMove(reply::accept, again, () -> reply.accept(result)); // It may have been created after a move.
             } else {
                 if (key.equals(RosterHead.KEY) && !(result instanceof Failure)) {
@@ -223,7 +226,8 @@ public final class MovingBucket implements Bucket {
         Bucket whole = buckets.open(move.to());
         var place = new ClusterBucket(whole, move.root());
         var target = new MovingBucket(context.on(place), buckets, moved);
-        return new Route(move, new Crossing(context.scheduler(), move, source, target, whole), place, target);
+        target.arriving = true;
+ return new Route(move, new Crossing(context.scheduler(), move, source, target, whole), place, target);
     }
 
     private void carry(Route known, List<String> keys) {
@@ -247,6 +251,7 @@ public final class MovingBucket implements Bucket {
         if (!over) {
             over = true;
             known.place().findAgain();
+ known.target().arriving = false;
             if (!known.target().over) {
                 context.report(
                         Event.BUCKET_MOVED,
