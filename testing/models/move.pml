@@ -144,14 +144,14 @@ create:
 write:
     atomic {
         if
-        :: !aware && !frozen[BINDING] && source[BINDING] == known ->
+        :: !frozen[BINDING] && source[BINDING] == known ->
             source[BINDING] = next; applied(next, known); next = 0; unlisted = 0; goto read
         :: aware && target[BINDING] == known -> target[BINDING] = next; applied(next, known); next = 0; goto read
         :: aware && target[BINDING] != known
         :: else -> goto read
         fi
     }
-    /* Crossing.putOver */
+    /* Crossing.putOver. Any writer may freeze its key here, as the writer of a beat does. */
     if :: over -> goto read :: else fi;
     freeze(BINDING, known);
     atomic {

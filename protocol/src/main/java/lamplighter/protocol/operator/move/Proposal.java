@@ -28,6 +28,7 @@ import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Change;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ final class Proposal {
         this.fleet = fleet;
         this.source = source;
         this.target = target;
-        proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, 0);
+        proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, 0, 0);
         answers = new Answers(source, proposed.id(), progress);
     }
 
@@ -114,7 +115,8 @@ final class Proposal {
     }
 
     private CompletableFuture<Void> decide(ETag proposal, BucketMove.Stage stage, Duration clockLead) {
-        var decided = new BucketMove(proposed.id(), proposed.to(), stage, clockLead.toMillis());
+        Duration spread = TargetCheck.spread(fleet.rosters().roster().timings());
+        var decided = new BucketMove(proposed.id(), proposed.to(), stage, clockLead.toMillis(), spread.toMillis());
         return Futures.write(source, new Write(BucketMove.KEY, proposal, Json.encode(decided)))
                 .thenAccept(_ -> {});
     }

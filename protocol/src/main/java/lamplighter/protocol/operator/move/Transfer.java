@@ -5,9 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -22,6 +22,7 @@ import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.Crossing;
+import lamplighter.protocol.state.move.Vacancies;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterHead;
 
@@ -38,7 +39,10 @@ public final class Transfer {
     private static final int REQUESTS_PER_KEY = 5;
 
     /** Of the spare rate, even if one throttle covers both buckets. */
-    private static final double SHARE = 0.5;
+    private static final double SHARE = 0.3;
+
+    /** Each throttle halves the pace for good, down to this part of it. A box that is throttled once slows its commits for long. */
+    private static final double SLOWEST = 0.125;
 
     private static final Duration POLL = Duration.ofMillis(500);
 
@@ -51,13 +55,16 @@ public final class Transfer {
     private long carried;
     private boolean foundUnfrozen;
     private boolean over;
+    private double pace = 1;
+    private LocalTick slowedAt = LocalTick.LONG_AGO;
 
     Transfer(Context source, Context wholeTarget, BucketMove move, Roster roster, Progress progress) {
         this.source = source;
-        this.target = wholeTarget.on(new PrefixedBucket(wholeTarget.bucket(), move.root()));
+        var place = new PrefixedBucket(wholeTarget.bucket(), move.root());
+        this.target = wholeTarget.on(new Vacancies(wholeTarget.on(place)));
         this.roster = roster;
         this.progress = progress;
-        crossing = new Crossing(source.scheduler(), move, source.bucket(), target.bucket(), wholeTarget.bucket());
+        crossing = new Crossing(source, move, place, wholeTarget.bucket());
     }
 
     /** Whether the key is one of the cluster's. The bucket may hold other things, which are left alone. */
@@ -70,7 +77,6 @@ public final class Transfer {
     /** The roster goes first, since every node reads it. Completes with the number of keys carried. */
     CompletableFuture<Long> run() {
         return carry(RosterHead.KEY)
-                
                 .thenCompose(_ -> awaitMembers(source.now()))
                 .thenCompose(_ -> Futures.until(source, Duration.ZERO, this::pass))
                 .thenApply(_ -> carried);
@@ -100,13 +106,11 @@ public final class Transfer {
     /** Completes with whether all that it listed had been frozen before. */
     private CompletableFuture<Boolean> pass() {
         foundUnfrozen = false;
-        Duration pace = Spans.ofSeconds(
+        Duration turn = Spans.ofSeconds(
                 AT_ONCE * REQUESTS_PER_KEY / (SHARE * roster.timings().spareRate()));
         return remaining("")
-                .thenApply(left -> left.entries().stream()
-                        .map(ListResult.Entry::key)
-                        
-                        .toList())
+                .thenApply(left ->
+                        left.entries().stream().map(ListResult.Entry::key).toList())
                 .thenCompose(keys -> Session.each(
                         keys,
                         AT_ONCE,
@@ -114,7 +118,12 @@ public final class Transfer {
                         progress,
                         key -> over
                                 ? Futures.done()
-                                : CompletableFuture.allOf(carry(key), Futures.sleep(source, pace))))
+                                : CompletableFuture.allOf(
+                                        carry(key),
+                                        Futures.sleep(
+                                                source,
+                                                Spans.times(
+                                                        turn, source.random().nextDouble(0.5, 1.5) / pace)))))
                 .thenApply(_ -> over || !foundUnfrozen);
     }
 
@@ -134,13 +143,23 @@ public final class Transfer {
     private CompletableFuture<Void> carry(String key) {
         return Futures.<Boolean>retried(
                         source,
-                        (failed, written) -> crossing.carry(key, failed, written, () -> {
+                        (failed, written) -> crossing.carry(key, failed.andThen(this::slowIfThrottled), written, () -> {
                             over = true;
                             written.accept(false);
                         }))
                 .thenAccept(written -> {
-                    carried += written ? 1 : 0;
-                    foundUnfrozen |= written;
+                    if (written) {
+                        done.add(key);
+                        carried++;
+                        foundUnfrozen = true;
+                    }
                 });
+    }
+
+    private void slowIfThrottled(Failure failure) {
+        if (failure.kind() == Failure.Kind.THROTTLED && source.elapsed(slowedAt, POLL.multipliedBy(4))) {
+            slowedAt = source.now();
+            pace = Math.max(SLOWEST, pace / 2);
+        }
     }
 }

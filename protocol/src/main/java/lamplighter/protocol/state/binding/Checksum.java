@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.zip.CRC32C;
 
 /** The last field of a binding's JSON: a CRC-32C of all that comes before it. */
-final class Checksum {
+public final class Checksum {
     private static final int FIELD_BYTES = fieldFor(new byte[0], 0).length;
 
     private Checksum() {}
@@ -21,7 +21,7 @@ final class Checksum {
                 .array();
     }
 
-    static boolean holds(byte[] body) {
+    public static boolean holds(byte[] body) {
         int length = body.length - FIELD_BYTES;
         return length > 0 && Arrays.equals(body, length, body.length, fieldFor(body, length), 0, FIELD_BYTES);
     }

@@ -15,6 +15,7 @@ import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.calls.CheckedGet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class ClusterBucket implements Bucket {
     private final Bucket whole;
     private @Nullable Bucket found;
     private Cluster.@Nullable Arrival arrival;
+    private boolean hasHadRoot;
 
     public ClusterBucket(Bucket whole) {
         this.whole = whole;
@@ -53,7 +55,7 @@ public final class ClusterBucket implements Bucket {
                 key,
                 reply::accept,
                 bucket -> bucket.get(key, known, result -> {
-                    if (result instanceof GetResult.Missing && !bucket.equals(whole) && POLLED.contains(key)) {
+                    if (result instanceof GetResult.Missing && hasHadRoot && POLLED.contains(key)) {
                         followRestore();
                     }
                     reply.accept(key.equals(Cluster.KEY) ? withFormerStamp(result) : result);
@@ -107,23 +109,33 @@ public final class ClusterBucket implements Bucket {
     }
 
     /**
-     * A restore into an emptied bucket knows of no root, and writes at the top. To a node that follows it there, it is as if
-     * the node had been cut off during any other restore.
+     * A recovery or a restore in an emptied bucket knows of no root, and works at the top. A node goes there as soon as a command
+     * would, so that the command finds what the node has to tell it.
      */
     private void followRestore() {
+        Consumer<Cluster> follow = cluster -> {
+            if (cluster.isReady()) {
+                found = placeOf(cluster);
+            }
+        };
         read(
                 Cluster.KEY,
                 _ -> {},
-                cluster -> {
-                    if (cluster.isReady()) {
-                        found = placeOf(cluster);
-                    }
-                },
-                () -> {});
+                follow,
+                () -> ifMissing(Cluster.KEY, () -> ifMissing(Cluster.COPY_KEY, () -> found = whole)));
+    }
+
+    private void ifMissing(String key, Runnable then) {
+        CheckedGet.send(whole, key, null, result -> {
+            if (result instanceof GetResult.Missing) {
+                then.run();
+            }
+        });
     }
 
     private Bucket placeOf(Cluster cluster) {
         arrival = cluster.arrival();
+        hasHadRoot |= cluster.root() != null;
         return cluster.root() == null || cluster.format() > Cluster.FORMAT
                 ? whole
                 : new PrefixedBucket(whole, cluster.root());

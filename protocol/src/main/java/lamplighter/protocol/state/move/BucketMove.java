@@ -9,8 +9,13 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.roster.RosterHead;
 
-/** The source's record of a move. Once it says {@link Stage#BEGUN} it never changes, and there is no way back. */
-public record BucketMove(String id, BucketAddress to, Stage stage, long clockLeadMillis) {
+/**
+ * The source's record of a move. Once it says {@link Stage#BEGUN} it never changes, and there is no way back.
+ *
+ * @param clockLeadMillis how far the target's clock is ahead
+ * @param spreadMillis each box takes its beat across at a random moment within so long, or they would meet the throttle together
+ */
+public record BucketMove(String id, BucketAddress to, Stage stage, long clockLeadMillis, long spreadMillis) {
     /** Keys that begin with this are about the move, and are not moved themselves. */
     public static final String KEY = RosterHead.SNAPSHOTS + "move";
 

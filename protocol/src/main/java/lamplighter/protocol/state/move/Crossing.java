@@ -1,10 +1,15 @@
 package lamplighter.protocol.state.move;
 
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
@@ -16,8 +21,14 @@ import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.CheckedGet;
 import lamplighter.protocol.kernel.calls.VerifiedRead;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.Checksum;
+import lamplighter.protocol.state.binding.StatePage;
+import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.cluster.Cluster;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +39,17 @@ import org.jspecify.annotations.Nullable;
  * in the source --{@link Frozen} by a conditional write--> frozen --created in the target--> in the target
  * </pre>
  *
- * A writer takes its own key through both steps, so nobody ever waits for the mover. The target's clock is the one that counts.
+ * Whoever finds a frozen key takes the second step, so nobody ever waits for the mover. The first is left to the mover, which paces it,
+ * except for beats and busy keys. The target's clock is the one that counts.
  *
  * <p>A frozen version counts, and a key is frozen, only if the target, asked afterwards, still awaits this move. Once it is over, a key that the
  * target lacks has been deleted, and the source may hold anything.
  */
 public final class Crossing implements Bucket {
-    private static final Failure RACED = new Failure(Failure.Kind.UNAVAILABLE, "the object changed as it was moved");
+    static final Failure RACED = new Failure(Failure.Kind.UNAVAILABLE, "the object changed as it was moved");
+
+    /** After this many writes a key is too busy for the mover, whose own might never get in between. */
+    private static final int BUSY = 8;
 
     private final Scheduler scheduler;
     private final BucketMove move;
@@ -42,12 +57,22 @@ public final class Crossing implements Bucket {
     private final Bucket target;
     private final Bucket wholeTarget;
 
-    /** @param target the part of {@code wholeTarget} under the move's root */
-    public Crossing(Scheduler scheduler, BucketMove move, Bucket source, Bucket target, Bucket wholeTarget) {
-        this.scheduler = scheduler;
+    /** The keys that are rewritten and were seen in the target. Other writes try the source first. */
+    private final Set<String> crossed = new HashSet<>();
+
+    private final Map<String, Integer> writes = new HashMap<>();
+    private final LocalTick turn;
+
+    /**
+     * @param context on the source
+     * @param target the part of {@code wholeTarget} under the move's root
+     */
+    public Crossing(Context context, BucketMove move, Bucket target, Bucket wholeTarget) {
+        this.scheduler = context.scheduler();
         this.move = move;
-        this.source = source;
-        this.target = target;
+        this.source = context.bucket();
+        this.target = new Vacancies(context.on(target));
+        turn = context.now().plus(Duration.ofMillis(context.random().nextLong(move.spreadMillis() + 1)));
         this.wholeTarget = wholeTarget;
     }
 
@@ -57,6 +82,11 @@ public final class Crossing implements Bucket {
             if (result instanceof GetResult.Missing missing) {
                 source.get(key, null, old -> getFromSource(key, known, old, missing, reply));
             } else {
+                if (!(result instanceof Failure)
+                        && !key.startsWith(StatePage.PREFIX)
+                        && !key.startsWith(PageRef.PREFIX)) {
+                    crossed.add(key);
+                }
                 reply.accept(result);
             }
         });
@@ -85,7 +115,7 @@ public final class Crossing implements Bucket {
                     }
                 });
             case GetResult.Found found -> reply.accept(show(key, found, known, missing.now()));
- case GetResult.Missing _, GetResult.Unchanged _ -> answer.run();
+            case GetResult.Missing _, GetResult.Unchanged _ -> answer.run();
         }
     }
 
@@ -100,6 +130,33 @@ public final class Crossing implements Bucket {
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
+        String key = write.key();
+        Runnable across = () -> putAcross(write, result -> {
+            if (result instanceof PutResult.Applied && write.replaces() != null) {
+                crossed.add(key);
+            }
+            reply.accept(result);
+        });
+        if (write.replaces() == null || crossed.contains(key) || isForItsWriterToTake(key)) {
+            across.run();
+            return;
+        }
+        source.put(
+                write,
+                unlessRefused(
+                        result -> reply.accept(
+                                result instanceof PutResult.Applied(ETag tag, StoreTime now)
+                                        ? new PutResult.Applied(tag, move.translate(now))
+                                        : result),
+                        across));
+    }
+
+    private boolean isForItsWriterToTake(String key) {
+        return !scheduler.now().isBefore(turn)
+                && (key.startsWith(Beat.PREFIX) || writes.merge(key, 1, Integer::sum) > BUSY);
+    }
+
+    private void putAcross(Write write, Consumer<PutResult> reply) {
         Runnable cross = () -> readSource(
                 write.key(),
                 reply::accept,
@@ -107,7 +164,17 @@ public final class Crossing implements Bucket {
         if (write.replaces() == null) {
             cross.run();
         } else {
-            target.put(write, unlessRefused(reply, cross));
+            target.put(
+                    write,
+                    unlessRefused(
+                            reply,
+                            () -> target.get(write.key(), write.replaces(), there -> {
+                                switch (there) {
+                                    case Failure failure -> reply.accept(failure);
+                                    case GetResult.Found _ -> reply.accept(new PutResult.Refused());
+                                    case GetResult.Missing _, GetResult.Unchanged _ -> cross.run();
+                                }
+                            })));
         }
     }
 
@@ -219,6 +286,7 @@ public final class Crossing implements Bucket {
 
     /** As {@link #carry}, for a key that this node created in the source, perhaps after the mover's last listing. */
     void carryOwn(String key, Consumer<Failure> failed, Runnable done) {
+        crossed.add(key); // Once the move is over it is not frozen, so the source would not refuse.
         carry(
                 key,
                 failed,
@@ -254,7 +322,7 @@ public final class Crossing implements Bucket {
             switch (result) {
                 case Failure failure -> failed.accept(failure);
                 case GetResult.Missing _, GetResult.Unchanged _ -> read.accept(null);
-                case GetResult.Found found when VerifiedRead.isAsStored(found) -> read.accept(found);
+                case GetResult.Found found when isProvedWhole(key, found) -> read.accept(found);
                 case GetResult.Found found ->
                     source.get(key, null, again -> {
                         if (again instanceof GetResult.Found same && Arrays.equals(same.body(), found.body())) {
@@ -265,6 +333,10 @@ public final class Crossing implements Bucket {
                     });
             }
         });
+    }
+
+    private static boolean isProvedWhole(String key, GetResult.Found found) {
+        return VerifiedRead.isAsStored(found) || (key.startsWith(Binding.PREFIX) && Checksum.holds(found.body()));
     }
 
     /** A key that is listed and gives 404 may be there, or long deleted. Only a create can tell. */

@@ -57,8 +57,8 @@ public final class MovingBucket implements Bucket {
     private @Nullable Route route;
     private boolean over;
 
- /** Whether the cluster is still on its way to this bucket, so that a missing key is no sign of a move. */
- private boolean arriving;
+    /** Whether the cluster is still on its way to this bucket, so that a missing key is no sign of a move. */
+    private boolean arriving;
 
     /**
      * @param context on the cluster's part of the bucket that the node was started with
@@ -227,7 +227,7 @@ public final class MovingBucket implements Bucket {
         var place = new ClusterBucket(whole, move.root());
         var target = new MovingBucket(context.on(place), buckets, moved);
         target.arriving = true;
- return new Route(move, new Crossing(context.scheduler(), move, source, target, whole), place, target);
+        return new Route(move, new Crossing(context, move, target, whole), place, target);
     }
 
     private void carry(Route known, List<String> keys) {
@@ -241,17 +241,19 @@ public final class MovingBucket implements Bucket {
     }
 
     private void awaitEnd(Route known) {
-        if (!over) {
-            context.after(context.jitter(LOOK), () -> awaitEnd(known));
-            known.crossing().ifUnderWay(_ -> {}, () -> {}, () -> end(known));
-        }
+        context.after(context.jitter(LOOK), () -> {
+            if (!over) {
+                awaitEnd(known);
+                known.crossing().ifUnderWay(_ -> {}, () -> {}, () -> end(known));
+            }
+        });
     }
 
     private void end(Route known) {
         if (!over) {
             over = true;
             known.place().findAgain();
- known.target().arriving = false;
+            known.target().arriving = false;
             if (!known.target().over) {
                 context.report(
                         Event.BUCKET_MOVED,

@@ -94,9 +94,9 @@ public final class TargetCheck {
                 .look();
     }
 
-    /** The nodes' checks are spread over this long, so that they take half of the spare rate. */
+    /** What every box must do once is spread over this long, so that it takes a third of the spare rate. */
     public static Duration spread(Timings fleet) {
-        return Spans.ofSeconds(2 * REQUESTS * fleet.boxes() / fleet.spareRate());
+        return Spans.ofSeconds(3 * REQUESTS * fleet.boxes() / fleet.spareRate());
     }
 
     private void look() {

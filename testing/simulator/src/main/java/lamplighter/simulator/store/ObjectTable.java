@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -19,6 +20,8 @@ import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.protocol.state.move.Vacancies;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.kernel.World;
@@ -108,7 +111,8 @@ public final class ObjectTable {
 
     @Nullable
     StoredObject stored(String key) {
-        return objects.get(root.concat(key));
+        StoredObject object = objects.get(root.concat(key));
+        return object != null && Vacancies.isOne(key, object.body().length) ? null : object;
     }
 
     String root() {
@@ -160,9 +164,15 @@ public final class ObjectTable {
     }
 
     public void restore(Map<String, StoredObject> backup) {
-        var affected = new TreeSet<>(keys);
-        affected.addAll(backup.keySet());
-        affected.forEach(key -> damage(key, backup.get(key)));
+        var affected = new TreeSet<>(keysUnder(""));
+        StoredObject top = backup.get(Cluster.KEY);
+        root = top == null
+                ? ""
+                : Json.decode(top.body(), Cluster.class).map(Cluster::root).orElse("");
+        var paths = new TreeSet<>(keys);
+        paths.addAll(backup.keySet());
+        affected.forEach(key -> paths.add(root + key));
+        paths.forEach(path -> damage(path, backup.get(path)));
     }
 
     /** One object goes back to an earlier version. */

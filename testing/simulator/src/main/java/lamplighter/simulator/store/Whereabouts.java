@@ -17,6 +17,7 @@ import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.Frozen;
+import lamplighter.protocol.state.move.Vacancies;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,9 @@ public final class Whereabouts {
                 writtenInSource.put(key, world.now());
                 world.counters().add(Seen.CREATED_IN_A_BUCKET_THAT_WAS_LEFT, isMoving() ? 0 : 1);
             }
+        }
+        if (after != null && Vacancies.isOne(key, after.body().length)) {
+            return;
         }
         latest.compute(key, (_, _) -> next);
         if (!isSame(known, next)) {

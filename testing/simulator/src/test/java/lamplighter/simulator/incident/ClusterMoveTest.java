@@ -111,6 +111,34 @@ class ClusterMoveTest extends Incident {
     }
 
     @Test
+    void atTheReferenceSizeNoRequestWaitsFiveSecondsThoughOneThrottleCoversBothBuckets() {
+        start(600, 40_000, 8192, Settings.DEFAULT.withRebalance(false));
+        cluster().add(SECOND, OPAQUE).stepClock(seconds(-600));
+        load(1000, 0.2);
+        long began = fleet.world().now();
+
+        Command mover = move(SECOND);
+        fleet.runUntil(mover::isOver, seconds(600));
+
+        assertThat(mover.succeeded()).isTrue();
+        System.out.printf("moved in %.0f s; the longest request took %.1f s%n", secondsSince(began), longestWait);
+        nobodyNoticed();
+    }
+
+    @Test
+    void aSlotThatCommitsFlatOutDoesNotKeepTheMoverOut() {
+        start(3, 30, 1, Settings.DEFAULT);
+        cluster().add(SECOND, OPAQUE);
+        load(100, 1);
+        Command mover = move(SECOND);
+        mover.uplink().slow(seconds(0.3), FOR_GOOD);
+
+        complete(mover);
+
+        nobodyNoticed();
+    }
+
+    @Test
     void aMoveMayBeInterruptedAtAnyCall() {
         int calls = 0;
         for (boolean interrupted = true; interrupted; calls++) {
