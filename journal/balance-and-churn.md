@@ -49,3 +49,8 @@ had a quiet minute. With the kept policy, 300 of 300 did.
 - **Any excess that ends has passed.** In a waking fleet the mean catches up with the first boxes. That taught a long wait, and real containers then stood at 1.35 for over two minutes. The box's own use must fall.
 - **Takers should stay under their target if at all possible.** That moved many small apps in place of one hot one: 312 restarts against 167, for worse balance. What the taker must pass on now counts against a move, twice.
 - **Levelling slots is harmless.** It gave a relieved box a sleeping slot, which woke. It now leaves such a box alone.
+
+## Rounds that never counted
+
+Seed 4000289 at f306e815 moved a few slots every minute for ten minutes. Its apps woke and slept at random, on boxes a fifth full. `Excesses` raises its threshold from the third round on, but it began the count again
+whenever a minute had passed since a round's *window*, even if that round's moves were still going on. It now counts from the last lasting excess, and the seed comes to rest.

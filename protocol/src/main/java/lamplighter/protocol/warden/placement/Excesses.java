@@ -49,6 +49,7 @@ final class Excesses {
     private double passing;
     private int rounds;
     private LocalTick shiftedUntil = LocalTick.LONG_AGO;
+    private LocalTick lastedAt = LocalTick.LONG_AGO;
     private LocalTick watchedAt = LocalTick.LONG_AGO;
 
     Excesses(Measure measure) {
@@ -83,13 +84,14 @@ final class Excesses {
                     && outlastsBursts
                     && excess.sum >= OUTGROWS_BY * passing
                     && shiftedUntil.isBefore(now)) {
-                rounds = now.isBefore(shiftedUntil.plus(SETTLED_AFTER)) ? rounds + 1 : 1;
+                rounds = now.isBefore(shiftedUntil.orLater(lastedAt).plus(SETTLED_AFTER)) ? rounds + 1 : 1;
                 // Moves that have not settled the fleet by now are answering noise, and hide how large that gets.
                 passing = rounds > ROUNDS_FOR_A_SHIFT ? excess.sum : passing;
                 shiftedUntil = now.plus(SHIFT_LASTS);
             }
             // A box that is running out does not wait.
             excess.lasting |= seat.isShortOf(measure) || (outlastsBursts && !shiftedUntil.isBefore(now));
+            lastedAt = excess.lasting ? now : lastedAt;
             excesses.put(seat.member.number(), excess);
         }
     }
