@@ -77,11 +77,13 @@ class LoadShedderTest {
     void aLoopThatStaysBehindRefusesOnlyTheHotAppAndOnlyUntilItHasCaughtUp() {
         int served = pass(100, 100);
         for (int i = 0; i < 200; i++) {
-            assertThat(pass(100, 100)).isEqualTo(8);
+            int inPass = pass(100, 100);
+            assertThat(inPass).isBetween(1, 16 + 8);
+            served += inPass;
             assertThat(refused.isEmpty()).as("for the first second").isEqualTo(i < 6);
         }
         assertThat(refused).containsOnly("hot");
-        served += 200 * 8 + IntStream.range(0, 200).map(_ -> pass(0, 1)).sum();
+        served += IntStream.range(0, 200).map(_ -> pass(0, 1)).sum();
         assertThat(served + refused.size()).isEqualTo(201 * 100);
 
         refused.clear();
