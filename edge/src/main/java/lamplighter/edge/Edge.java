@@ -15,6 +15,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.cluster.BoxState;
+import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Member;
@@ -55,7 +56,8 @@ final class Edge implements AutoCloseable {
         FailureClasses.initialise();
         this.node = node;
         this.admin = admin;
-        var profile = new EdgeProfile(name, pool, identity.fingerprint());
+        var profile =
+                new EdgeProfile(name, pool, identity.fingerprint(), Cluster.FORMAT, !(disk instanceof EdgeDisk.None));
         Context context = node.context();
         control = new ControlPlane(
                 context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams(), disk);

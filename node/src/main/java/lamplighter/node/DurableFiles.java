@@ -2,6 +2,7 @@ package lamplighter.node;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -24,7 +25,7 @@ public final class DurableFiles {
         Files.write(Files.createFile(draft, PRIVATE), content, SYNC);
         Files.move(draft, file, ATOMIC_MOVE);
         // Until the folder is synced too, a power cut can undo the rename.
-        try (var folder = FileChannel.open(file.resolveSibling("."))) {
+        try (var folder = FileChannel.open(requireNonNull(file.toAbsolutePath().getParent()))) {
             folder.force(true);
         }
     }

@@ -73,9 +73,10 @@ public final class StatusCommand extends ReportingCommand {
         if (!status.unconfirmed().isEmpty()) {
             summary.row(
                     "WAITING",
-                    "boxes may be serving, cut off with their witnesses. Once you know that they are off: lamplighter confirm-down "
+                    "boxes may be serving, cut off with their witnesses, until their rides end. Once you know that they are off: lamplighter confirm-down "
                             + String.join(" ", status.unconfirmed()));
         }
+        status.edgeAdvice().forEach(advice -> summary.row("Edges", advice));
         status.reach()
                 .edgesAtFault()
                 .forEach(edge -> summary.row(

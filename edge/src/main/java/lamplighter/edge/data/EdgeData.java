@@ -19,6 +19,7 @@ import lamplighter.node.DurableFiles;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An edge's {@code --data}. One process at a time writes it and is its witness. The next may start and serve meanwhile, as when
@@ -34,6 +35,7 @@ public final class EdgeData implements EdgeDisk, Closeable {
     private final boolean wasFree;
     private final Identity identity;
     private final LedgerFile ledger;
+    private final RouteFiles routes;
     private final boolean isLocked;
     private final Optional<String> inherited;
     private final String witness;
@@ -49,6 +51,7 @@ public final class EdgeData implements EdgeDisk, Closeable {
         }
         identity = identityIn(key);
         ledger = new LedgerFile(folder, edge, memory);
+        routes = new RouteFiles(folder.resolve("routes"));
         isLocked = wasFree && ledger.tryLock();
         inherited = ledger.read().map(LedgerFile.Stored::witness);
         witness = inherited.orElse(newName);
@@ -79,6 +82,7 @@ public final class EdgeData implements EdgeDisk, Closeable {
                 if (!wasFree) {
                     var _ = lock.lock();
                 }
+                routes.startWriting();
                 if (!isLocked) {
                     ledger.lock();
                 }
@@ -110,7 +114,21 @@ public final class EdgeData implements EdgeDisk, Closeable {
     }
 
     @Override
+    public void keep(@Nullable Kept kept) {
+        routes.keep(kept);
+    }
+
+    @Override
+    public void recall(Consumer<Kept> recalled) {
+        Thread.ofPlatform()
+                .name("recall")
+                .daemon()
+                .start(() -> routes.read().ifPresent(kept -> protocolThread.execute(() -> recalled.accept(kept))));
+    }
+
+    @Override
     public void close() throws IOException {
+        routes.close();
         ledger.close();
         lock.close();
     }

@@ -49,6 +49,7 @@ public final class FleetJson {
         }
         status.unconfirmed().forEach(json.putArray("unconfirmed_boxes")::add);
         status.reach().edgesAtFault().forEach(json.putArray("edges_at_fault")::add);
+        status.edgeAdvice().forEach(json.putArray("edge_advice")::add);
         status.lostApps().forEach(json.putArray("lost_apps")::add);
         var refused = json.putArray("refused_apps");
         status.refusedApps()

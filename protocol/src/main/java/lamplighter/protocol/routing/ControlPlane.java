@@ -62,6 +62,7 @@ public final class ControlPlane {
     private final EdgeKeyPublisher publisher;
     private final DamageReporter damageReporter;
     private final Debouncer review;
+    private final RouteKeeper keeper;
     private final Router router;
 
     private boolean started;
@@ -97,6 +98,7 @@ public final class ControlPlane {
                         events),
                 this::left);
         witness = new Witness(context, follower, disk, sessions::tell, sessions::tellWardens);
+        keeper = new RouteKeeper(context, disk, follower, catalog, publisher, sessions::callAll);
         demand = new Demand(context, routes, sessions);
         relay = new RosterRelay(follower, sessions);
         reach = new ReachReporter(context, profile.name(), sessions, publisher::saw);
@@ -197,8 +199,10 @@ public final class ControlPlane {
     }
 
     private void tick() {
+        keeper.review();
         staleness.review(
                 Spans.max(follower.unanswered(), catalog.unanswered()),
+                keeper.isUnchecked(),
                 catalog.version(),
                 sessions.all().size());
         sessions.tick(context.now());

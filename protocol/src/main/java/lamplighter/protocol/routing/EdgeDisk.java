@@ -2,10 +2,22 @@ package lamplighter.protocol.routing;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import lamplighter.protocol.state.catalog.Catalog;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.witness.WitnessDisk;
+import org.jspecify.annotations.Nullable;
 
 /** What an edge keeps, so that it can restart without the bucket. */
 public interface EdgeDisk extends WitnessDisk {
+    record Kept(RosterHead head, Roster roster, Catalog catalog) {}
+
+    /** It must not block, and may be late. Null discards what was kept. */
+    void keep(@Nullable Kept routes);
+
+    /** Calls back only if it has any. */
+    void recall(Consumer<Kept> routes);
+
     /** Of an edge that keeps nothing, and so must take a new name at each start. */
     record None(String name) implements EdgeDisk {
         @Override
@@ -17,5 +29,11 @@ public interface EdgeDisk extends WitnessDisk {
         public void save(byte[] ledger, Runnable saved) {
             saved.run();
         }
+
+        @Override
+        public void keep(@Nullable Kept routes) {}
+
+        @Override
+        public void recall(Consumer<Kept> routes) {}
     }
 }

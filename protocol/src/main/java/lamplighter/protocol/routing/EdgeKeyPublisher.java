@@ -44,6 +44,14 @@ final class EdgeKeyPublisher {
         return published;
     }
 
+    /** The key is in the bucket, or was when this edge last ran, so boxes know it. */
+    void assumePublished() {
+        if (!published) {
+            published = true;
+            firstPublished.run();
+        }
+    }
+
     /** Whether the directory had no room at the last try. Any thread may ask. */
     boolean isRefused() {
         return refused;
@@ -64,9 +72,8 @@ final class EdgeKeyPublisher {
             refused = !listed;
             if (refused) {
                 context.report(Event.TOO_MANY_EDGES, EdgeRegistration.FULL);
-            } else if (!published) {
-                published = true;
-                firstPublished.run();
+            } else {
+                assumePublished();
             }
             waiting = true;
             next = context.after(REPEAT, this::publish);

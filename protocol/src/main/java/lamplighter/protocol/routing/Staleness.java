@@ -78,10 +78,13 @@ final class Staleness {
         return due;
     }
 
-    /** @param unanswered for how long a read of the roster or the catalog has been under way */
-    void review(Duration unanswered, long catalog, int boxes) {
+    /**
+     * @param unanswered for how long a read of the roster or the catalog has been under way
+     * @param fromDisk whether the catalog is one that was saved before this edge started
+     */
+    void review(Duration unanswered, boolean fromDisk, long catalog, int boxes) {
         Level before = level;
-        if (unanswered.compareTo(CUT_OFF_AFTER) < 0) {
+        if (unanswered.compareTo(CUT_OFF_AFTER) < 0 && !fromDisk) {
             level = Level.CURRENT;
             newestCatalog = -1; // The boxes repeat it in every word, and a recovery may lower it.
         } else {

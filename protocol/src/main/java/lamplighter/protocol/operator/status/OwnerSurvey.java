@@ -21,6 +21,7 @@ import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeDirectory;
+import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.ReachReports;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
@@ -45,6 +46,7 @@ public final class OwnerSurvey {
     private final List<Integer> doubtful = new ArrayList<>();
     private Roster roster;
     private ReachReports reach = ReachReports.NONE;
+    private List<EdgeProfile> edges = List.of();
     private int moving;
 
     private OwnerSurvey(Session session, Roster roster, Progress progress) {
@@ -61,6 +63,7 @@ public final class OwnerSurvey {
                 .thenCompose(survey::readListed)
                 .thenCompose(_ -> directory)
                 .thenApply(edges -> {
+                    survey.edges = EdgeDirectory.Listing.in(edges.orElse(null)).edges();
                     survey.reach = ReachReports.in(edges.orElse(null), survey.roster);
                     return survey.compare();
                 });
@@ -125,6 +128,10 @@ public final class OwnerSurvey {
 
     Roster roster() {
         return roster;
+    }
+
+    List<EdgeProfile> edges() {
+        return edges;
     }
 
     ReachReports reach() {

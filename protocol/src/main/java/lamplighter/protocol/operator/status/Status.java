@@ -57,6 +57,7 @@ public record Status(
         List<String> lostApps,
         SortedMap<String, String> refusedApps,
         ReachReports reach,
+        List<String> edgeAdvice,
         StoreTime now) {
     /** Bindings read between two looks at whether a dark hostname has turned up. */
     private static final int ROUND = 512;
@@ -185,6 +186,7 @@ public record Status(
                         lostApps,
                         refusedApps,
                         survey.reach(),
+                        EdgeAdvice.on(survey),
                         now));
             });
         });

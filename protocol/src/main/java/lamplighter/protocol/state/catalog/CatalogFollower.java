@@ -71,6 +71,14 @@ public final class CatalogFollower {
         refreshNow();
     }
 
+    /** Takes a view that was saved earlier, unless one has been read. */
+    public void resume(Catalog saved) {
+        if (view == null) {
+            view = saved;
+            changed.run();
+        }
+    }
+
     /** Makes sure that a read begins after this call, without waiting for the next poll. */
     public void refreshNow() {
         if (reading) {

@@ -99,7 +99,7 @@ public final class Page {
     }
 
     /** For a page that is kept for long. A collector keeps about twice the room of what is live in its heap. */
-    Page offHeap() {
+    public Page offHeap() {
         return body.isDirect() || body.limit() < LARGE
                 ? this
                 : new Page(ref, ByteBuffer.allocateDirect(body.limit()).put(0, body, 0, body.limit()));

@@ -2,6 +2,9 @@ package lamplighter.protocol.state.link;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Profile;
 
@@ -10,10 +13,18 @@ import lamplighter.protocol.state.cluster.Profile;
  *
  * @param key the fingerprint of its TLS key
  * @param format the newest bucket format that it reads
+ * @param keepsData whether it has a {@code --data}
  */
-public record EdgeProfile(String name, String pool, String key, int format) {
+public record EdgeProfile(
+        String name,
+        String pool,
+        String key,
+        int format,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean keepsData) {
     public EdgeProfile(String name, String pool, String key) {
-        this(name, pool, key, Cluster.FORMAT);
+        this(name, pool, key, Cluster.FORMAT, false);
     }
 
     public EdgeProfile {

@@ -30,6 +30,10 @@ public sealed interface ToBox {
     record Hello(String incarnation, String edge, String pool) implements ToBox {
         /** The name that all runs of the edge share. */
         public String edgeName() {
+            return nameOf(edge);
+        }
+
+        public static String nameOf(String edge) {
             return edge.substring(0, Math.max(0, edge.lastIndexOf('/')));
         }
     }

@@ -45,6 +45,7 @@ public final class RosterFollower {
     private volatile Roster roster = Roster.EMPTY;
     private volatile @Nullable String damage;
     private volatile boolean isCopy;
+    private boolean isResumed;
     private @Nullable RosterHead head;
     private @Nullable ETag tag;
 
@@ -85,6 +86,19 @@ public final class RosterFollower {
      */
     public void rememberElsewhere(RosterHead.Position position) {
         elsewhere = position;
+    }
+
+    /**
+     * Starts from a version that was saved earlier, unless one has been read. It may be another fleet's, so a bucket that turns out not
+     * to follow it stops this node, and halts nobody.
+     */
+    public void resume(RosterHead saved, Roster atItsEpoch) {
+        if (head == null && damage == null) {
+            head = saved;
+            roster = atItsEpoch;
+            isResumed = true;
+            changed.run();
+        }
     }
 
     /** The newest roster seen, {@link Roster#EMPTY} before the first. Any thread may ask. */
@@ -309,7 +323,7 @@ public final class RosterFollower {
     }
 
     private void received(RosterHead read, GetResult.Found found, long knownRevision) {
-        String objection = head == null ? objectionToJoining(read) : null;
+        String objection = head == null ? objectionToJoining(read) : objectionToResuming(head, read);
         if (objection != null) {
             refuseToStart(objection);
             finish();
@@ -333,6 +347,12 @@ public final class RosterFollower {
             }
             finish();
         }
+    }
+
+    private @Nullable String objectionToResuming(RosterHead saved, RosterHead read) {
+        isResumed &=
+                !read.cluster().equals(saved.cluster()) || !(isRecovered(read) || read.mayFollow(saved.position()));
+        return isResumed ? "the bucket does not follow the roster in this node's --data; restart the node" : null;
     }
 
     /** What it remembers is at odds with this roster, and is no proof against it. */

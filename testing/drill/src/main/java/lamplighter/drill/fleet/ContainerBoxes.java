@@ -51,7 +51,9 @@ public final class ContainerBoxes implements AutoCloseable {
     /** Makes room for one more box, and returns its flags. */
     synchronized List<String> add(String box) throws IOException {
         prefixes.put(box, cgroups.add(box, cores.reversed().get(prefixes.size()), boxBytes()));
-        return List.of("--app-runtime=runc");
+        return containers.idleTimeoutS() == 0
+                ? List.of("--app-runtime=runc")
+                : List.of("--app-runtime=runc", "--idle-timeout=" + containers.idleTimeoutS() + "s");
     }
 
     /** Each app's keys, once its image has been built. */

@@ -80,7 +80,12 @@ public final class ScenarioFleet implements AutoCloseable {
         boolean relayed = scenario.events().stream().anyMatch(event -> event.action() == Action.CUT_EDGES);
         List<String> flags = scenario.edgeCores() > 0 ? List.of("--threads=" + scenario.edgeCores()) : List.of();
         for (int i = 0; i < scenario.edges(); i++) {
-            fleet.add(List.of(spec(Role.EDGE, "edge-" + (i + 1), pools.get(i % pools.size()), flags, relayed)));
+            String name = "edge-" + (i + 1);
+            var own = new ArrayList<>(flags);
+            if (scenario.edgeData()) {
+                own.add("--data=" + work.resolve(name));
+            }
+            fleet.add(List.of(spec(Role.EDGE, name, pools.get(i % pools.size()), own, relayed)));
         }
     }
 

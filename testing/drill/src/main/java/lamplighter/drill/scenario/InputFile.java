@@ -92,6 +92,7 @@ final class InputFile {
 
     private static String describe(Class<?> type) {
         return switch (type.getSimpleName()) {
+            case "boolean" -> "true or false";
             case "int", "Integer", "long", "Long" -> "a whole number";
             case "double", "Double" -> "a number";
             case "String", "Path" -> "a string";

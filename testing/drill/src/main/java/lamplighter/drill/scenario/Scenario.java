@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * before a process starts. The simulator reads the same records.
  *
  * @param edgeCores how many cores all the edges share and have to themselves; 0 leaves them free
+ * @param edgeData whether each edge has a {@code --data}
  */
 public record Scenario(
         String about,
@@ -34,6 +35,7 @@ public record Scenario(
         @OrNull @Nullable Apps apps,
         @OrNull @Nullable Containers containers,
         @OrEmpty int edgeCores,
+        @OrEmpty boolean edgeData,
         List<Event> events) {
     static final double LONGEST_S = 86_400;
     private static final int MOST_BOXES = 10_000;
@@ -67,14 +69,17 @@ public record Scenario(
      *
      * @param images a program that is given a folder and the apps' names, and makes there an OCI layout with those tags, and
      *     {@code definitions.json} with each app's keys
+     * @param idleTimeoutS 0 for the boxes' default
      */
-    public record Containers(Path images, int boxMib) {
+    public record Containers(
+            Path images, int boxMib, @OrEmpty int idleTimeoutS) {
         public Containers {
+            inRange("idle_timeout_s", idleTimeoutS, 0, LONGEST_S);
             inRange("box_mib", boxMib, 256, 1 << 20);
         }
 
         Containers beside(Path file) {
-            return new Containers(file.resolveSibling(images), boxMib);
+            return new Containers(file.resolveSibling(images), boxMib, idleTimeoutS);
         }
     }
 
@@ -268,6 +273,7 @@ public record Scenario(
                 otherApps,
                 otherContainers,
                 edgeCores,
+                edgeData,
                 events);
     }
 
@@ -290,6 +296,7 @@ public record Scenario(
                 apps,
                 containers,
                 edgeCores,
+                edgeData,
                 events);
     }
 }

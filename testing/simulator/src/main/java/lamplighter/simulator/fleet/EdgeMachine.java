@@ -20,6 +20,7 @@ import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.Routing;
+import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.Refusal;
@@ -180,7 +181,8 @@ public final class EdgeMachine extends Machine {
 
     private void startProcess() {
         process = spawn(name());
-        var profile = new EdgeProfile(name(), pool(), name() + "#" + (disk == null ? ++keys : keys));
+        var profile = new EdgeProfile(
+                name(), pool(), name() + "#" + (disk == null ? ++keys : keys), Cluster.FORMAT, disk != null);
         Links links = (member, listener) -> {
             linksOpened++;
             return tampering(

@@ -13,6 +13,7 @@ public final class VirtualDisk {
 
     private @Nullable String witness;
     private byte @Nullable [] ledger;
+    private EdgeDisk.@Nullable Kept routes;
 
     /** As after a reboot or a restore: nothing shows that the ledger is the latest. */
     void loseMark() {
@@ -21,6 +22,7 @@ public final class VirtualDisk {
     }
 
     void restore(VirtualDisk copy) {
+        routes = copy.routes;
         loseMark();
     }
 
@@ -35,6 +37,16 @@ public final class VirtualDisk {
             @Override
             public void open(Consumer<Optional<byte[]>> opened) {
                 opened.accept(Optional.ofNullable(ledger));
+            }
+
+            @Override
+            public void keep(@Nullable Kept kept) {
+                process.after(WRITE, () -> routes = kept);
+            }
+
+            @Override
+            public void recall(Consumer<Kept> recalled) {
+                process.after(WRITE, () -> Optional.ofNullable(routes).ifPresent(recalled));
             }
 
             @Override

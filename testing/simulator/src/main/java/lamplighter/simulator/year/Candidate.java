@@ -103,7 +103,7 @@ public record Candidate(int boxes, int edges, Settings settings, long seed) {
                         usual.slots(),
                         settings,
                         Set.of(),
-                        usual.maxRps(),
+                        settings.budget(),
                         1,
                         false));
 

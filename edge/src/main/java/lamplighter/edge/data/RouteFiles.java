@@ -1,0 +1,156 @@
+package lamplighter.edge.data;
+
+import static java.lang.System.Logger.Level.WARNING;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.node.DurableFiles;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.routing.EdgeDisk.Kept;
+import lamplighter.protocol.state.catalog.Catalog;
+import lamplighter.protocol.state.catalog.CatalogDamage;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.catalog.Page;
+import lamplighter.protocol.state.catalog.PageRef;
+import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.RosterHead;
+import org.jspecify.annotations.Nullable;
+
+/** The roster and the catalog on an edge's disk. A page is written before the head that names it, and deleted after the last that did. */
+final class RouteFiles implements AutoCloseable {
+    private record StoredRoster(RosterHead head, Roster roster) {
+        StoredRoster {
+            requireNonNull(head);
+            requireNonNull(roster);
+        }
+    }
+
+    private record StoredCatalog(String cluster, CatalogHead head, String tag) {
+        StoredCatalog {
+            requireNonNull(head);
+            requireNonNull(tag);
+        }
+    }
+
+    private static final Duration REST = Duration.ofMillis(250);
+
+    private final Path folder;
+    private final Path rosterFile;
+    private final Path catalogFile;
+    private final LatestWriter writer;
+    private final CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
+
+    private @Nullable Kept written;
+    /** Those that an earlier run left are compared once, since one may have rotted. */
+    private Set<Path> soundFiles = Set.of();
+
+    RouteFiles(Path folder) {
+        this.folder = folder;
+        rosterFile = folder.resolve("roster.json");
+        catalogFile = folder.resolve("catalog.json");
+        writer = new LatestWriter("routes", folder);
+    }
+
+    /** Until then, the folder may be another process's. */
+    void startWriting() {
+        mayWrite.complete(true);
+    }
+
+    void keep(@Nullable Kept routes) {
+        writer.submit(() -> {
+            if (!mayWrite.join()) {
+                return;
+            }
+            Kept before = written;
+            written = null;
+            if (routes == null) {
+                Files.deleteIfExists(rosterFile);
+            } else {
+                write(routes, before);
+                written = routes;
+                Uninterruptibles.sleepUninterruptibly(REST);
+            }
+        });
+    }
+
+    Optional<Kept> read() {
+        try {
+            StoredRoster roster = read(rosterFile, StoredRoster.class);
+            StoredCatalog catalog = read(catalogFile, StoredCatalog.class);
+            if (!roster.head.cluster().equals(catalog.cluster)) {
+                throw new IOException("they are of two clusters");
+            }
+            var pages = new ArrayList<Page>();
+            for (PageRef ref : catalog.head.pagesOf(Range.NAMES)) {
+                pages.add(Page.decode(ref, Files.readAllBytes(fileOf(ref))).offHeap());
+            }
+            return Optional.of(
+                    new Kept(roster.head, roster.roster, new Catalog(catalog.head, new ETag(catalog.tag), pages)));
+        } catch (IOException | CatalogDamage e) {
+            System.getLogger(RouteFiles.class.getName())
+                    .log(WARNING, "waiting for the bucket, since %s has no usable routes (%s)".formatted(folder, e));
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void close() {
+        mayWrite.complete(false);
+        writer.close();
+    }
+
+    private void write(Kept routes, @Nullable Kept before) throws IOException {
+        Files.createDirectories(folder);
+        Catalog catalog = routes.catalog();
+        if (before == null
+                || before.catalog().head().version() != catalog.head().version()) {
+            var files = new HashSet<>(List.of(rosterFile, catalogFile));
+            for (PageRef ref : catalog.head().pagesOf(Range.NAMES)) {
+                Path file = fileOf(ref);
+                files.add(file);
+                if (!soundFiles.contains(file)) {
+                    writeUnlessSame(file, requireNonNull(catalog.loaded(ref)).body());
+                }
+            }
+            var stored = new StoredCatalog(
+                    routes.head().cluster(), catalog.head(), catalog.tag().value());
+            DurableFiles.replace(catalogFile, Json.encode(stored));
+            soundFiles = files;
+            try (var unused = Files.newDirectoryStream(folder, file -> !files.contains(file))) {
+                for (Path file : unused) {
+                    Files.delete(file);
+                }
+            }
+        }
+        if (before == null || before.head().epoch() != routes.head().epoch()) {
+            DurableFiles.replace(rosterFile, Json.encode(new StoredRoster(routes.head(), routes.roster())));
+        }
+    }
+
+    private static void writeUnlessSame(Path file, byte[] body) throws IOException {
+        if (!Files.exists(file) || !Arrays.equals(body, Files.readAllBytes(file))) {
+            DurableFiles.replace(file, body);
+        }
+    }
+
+    private Path fileOf(PageRef ref) {
+        return folder.resolve(ref.key().replace('/', '-'));
+    }
+
+    private static <T> T read(Path file, Class<T> type) throws IOException {
+        return Json.decode(Files.readAllBytes(file), type).orElseThrow(() -> new IOException(file + " is corrupt"));
+    }
+}

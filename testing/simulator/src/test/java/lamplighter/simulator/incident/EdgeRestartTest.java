@@ -1,0 +1,177 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import java.util.stream.IntStream;
+import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.state.binding.SavedState;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.EdgeMachine;
+import lamplighter.simulator.fleet.FleetSpec;
+import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.StoreQuirk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Edges with {@code --data} are lost or restart while boxes ride. */
+class EdgeRestartTest extends Incident {
+    private static final int HOSTNAMES = 36;
+
+    private BoxMachine openRiding(int edges) {
+        var settings = WITNESSED.withWitnessLeaseMillis(1000).withRideOut(true);
+        var usual = FleetSpec.of(6, edges, HOSTNAMES, 6, settings, EnumSet.allOf(StoreQuirk.class));
+        // An app that commits unasked as the outage begins would stay awake through it.
+        build(new FleetSpec(usual.pools(), edges, HOSTNAMES, 6, settings, usual.quirks(), usual.maxRps(), 1, false));
+        fleet.giveEdgesDisks();
+        fleet.open();
+        runFor(30);
+        everythingIsServed();
+        firstGeneration = shop().generation();
+        return owner();
+    }
+
+    private void restart(EdgeMachine edge, Runnable end) {
+        end.run();
+        runFor(1);
+        edge.start();
+        runFor(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void edgesThatRestartInTurnStopNoBox(boolean reboot) {
+        openRiding(3);
+        long lapses = count(Event.LAPSED);
+        fleet.store().goAway(seconds(100), true);
+
+        for (int turn = 0; turn < 15; turn++) {
+            EdgeMachine edge = fleet.edges().get(turn % 3);
+            restart(edge, reboot ? edge::powerOff : edge::kill);
+            assertThat(edge.isReady()).isTrue();
+            assertThat(get()).isInstanceOf(Answer.Served.class);
+        }
+        runFor(60);
+
+        assertThat(count(Event.LAPSED)).isEqualTo(lapses);
+        assertThat(shop().generation()).isEqualTo(firstGeneration);
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void aRideGoesOnAfterEveryEdgeIsKilledAtOnce(int edges) {
+        openRiding(edges);
+        fleet.store().goAway(FOR_GOOD, true);
+        runFor(30);
+
+        fleet.edges().forEach(Machine::kill);
+        runFor(5);
+        fleet.edges().forEach(Machine::start);
+        runFor(3);
+
+        assertThat(serves(owner())).isTrue();
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aPoolThatIsLostWithTheBucketStopsNoOtherBoxAndNeedsNoOperator(int edges) {
+        openRiding(edges);
+        long lapses = count(Event.LAPSED);
+        String lost = pool(1).getFirst().pool();
+        fleet.store().goAway(seconds(90), true);
+        pool(1).forEach(Machine::powerOff);
+        fleet.edges().stream().filter(edge -> edge.pool().equals(lost)).forEach(Machine::powerOff);
+
+        runFor(105);
+
+        assertThat(count(Event.LAPSED)).isEqualTo(lapses);
+        assertThat(history.roster().members()).hasSize(4);
+        assertThat(history.roster().unconfirmed()).isEmpty();
+    }
+
+    @Test
+    void statusSaysWhenTheEdgesAreTooFewOrBadlyPlaced() {
+        openRiding(4);
+        assertThat(status().edgeAdvice()).isEmpty();
+
+        fleet.edges().get(1).kill();
+        runFor(15);
+        assertThat(status().edgeAdvice()).singleElement().asString().startsWith("all witnesses are in cloud-b and dc");
+
+        fleet.edges().get(2).kill();
+        runFor(15);
+        assertThat(status().edgeAdvice())
+                .singleElement()
+                .asString()
+                .startsWith("too few witnesses: only edge-0 and edge-3");
+
+        open(3, 3, 1, WITNESSED.withRideOut(true));
+        assertThat(status().edgeAdvice())
+                .singleElement()
+                .asString()
+                .startsWith("without --data, edge-0, edge-1, edge-2");
+    }
+
+    @Test
+    void witnessesThatItsBeatNeverNamedProveThatABoxHasDied() {
+        BoxMachine box = openRiding(3);
+        fleet.store().goAway(seconds(60), true);
+        runFor(30);
+        fleet.edges().forEach(edge -> restart(edge, edge::powerOff));
+
+        box.powerOff();
+
+        everythingIsServed();
+    }
+
+    /** Two witnesses withdraw, and an heir serves. One then comes back without the bucket, beside the third, which never heard of it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEdgeThatRestartsDoesNotReviveABoxFromWhichItWithdrew(boolean withAnOldDisk) {
+        BoxMachine box = openRiding(3);
+        EdgeMachine loyal = fleet.edges().getLast();
+        Runnable end = withAnOldDisk ? edge().snapshot() : edge()::kill;
+        box.uplink().cut(FOR_GOOD);
+        fleet.edges().forEach(edge -> edge.uplink().cut(FOR_GOOD));
+        allBut(box).forEach(other -> other.cutPathTo(loyal, FOR_GOOD));
+        runFor(8);
+        fleet.edges().subList(0, 2).forEach(edge -> edge.cutPathTo(box, edge == edge() ? seconds(40) : FOR_GOOD));
+        edge().loseConnectionsWith(box);
+        runUntilShopLeaves(box);
+        runFor(40);
+
+        restart(edge(), end);
+        runFor(20);
+
+        assertThat(serves(box)).isFalse();
+        assertThat(serves(owner())).isTrue();
+        assertThat(count(Event.DIED)).as("the box never heard of its seal").isZero();
+    }
+
+    @Test
+    void sleepingAppsWakeWithPagedStateOnABoxThatNeverRanThem() {
+        BoxMachine first = openRiding(3);
+        fleet.setLargestState(SavedState.MAX_BYTES);
+        IntStream.range(0, HOSTNAMES).forEach(app -> await(send(SimulatedFleet.hostname(app), true)));
+        runFor(60);
+        first.powerOff();
+        runFor(60);
+        fleet.store().goAway(FOR_GOOD, true);
+        runFor(60);
+        restart(edge(), edge()::kill);
+
+        for (int round = 0; round < 2; round++) {
+            assertThat(allBut(first))
+                    .allMatch(box -> box.agent().apps().running().isEmpty());
+            for (int app = 0; app < HOSTNAMES; app++) {
+                assertThat(await(send(SimulatedFleet.hostname(app), false))).isInstanceOf(Answer.Served.class);
+            }
+            runFor(60);
+        }
+    }
+}
