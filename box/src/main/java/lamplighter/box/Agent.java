@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.box.apps.AppMetrics;
 import lamplighter.box.apps.RequestGate;
@@ -30,7 +29,6 @@ import lamplighter.protocol.agent.slots.PageCache;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.cluster.Profile;
-import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.transport.BoxPort;
@@ -118,6 +116,9 @@ public final class Agent implements AutoCloseable {
                 profile,
                 new Surroundings(apps, memory, pages, new CatalogMover(side), new KeySigner(identity)));
         made.complete(box);
+        var _ = acting.thenRunAsync(
+                () -> TargetCheck.startOnBox(node.context(), node.buckets(), settings.name(), box::roster),
+                node.context().scheduler());
 
         LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
     }
@@ -142,16 +143,10 @@ public final class Agent implements AutoCloseable {
                                 refused.complete(objection.get());
                             } else if (!leaving) {
                                 box.start();
-                                TargetCheck.startOnBox(node.context(), node.buckets(), settings.name(), box::roster);
                             }
                         },
                         node.context().scheduler());
         return refused;
-    }
-
-    /** See {@link Node#onMove}. */
-    void onMove(Consumer<BucketMove> listener) {
-        node.onMove(listener);
     }
 
     public Roster roster() {
@@ -224,8 +219,6 @@ public final class Agent implements AutoCloseable {
     boolean hasConnections() {
         return relay.connections() > 0 || (admin != null && admin.hasConnections());
     }
-
-    void warmUp() {}
 
     /** Stops serving for good. */
     void halt() {

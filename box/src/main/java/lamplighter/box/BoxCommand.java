@@ -60,7 +60,7 @@ public final class BoxCommand implements Callable<Integer> {
         Optional<RunnerSettings> runner = options.check();
         options.log.install(options.skew.clock());
         CompletableFuture<Void> stop = Signals.stopRequested();
-        var succession = new Succession(command);
+        var succession = new Succession(command, options.bucket);
         Predecessor predecessor = succession.predecessor();
         HeapKeeper.start();
 
@@ -77,6 +77,8 @@ public final class BoxCommand implements Callable<Integer> {
         Agent agent = options.open(identity, traffic, retired, appKind(runner, guard, traffic));
         var upgrade = new BoxUpgrade(agent, traffic, guard, launcher);
         var _ = guard.lost().thenRun(agent::halt);
+        agent.node.onMove(guard::follow);
+        agent.node.onMove(succession::follow);
 
         if (predecessor != null) {
             upgrade.takeOver(predecessor, retired);

@@ -127,7 +127,7 @@ final class BoxOptions {
     private AdminOptions admin;
 
     @Mixin
-    private BucketOptions bucket;
+    BucketOptions bucket;
 
     @Mixin
     ClockSkewOption skew;

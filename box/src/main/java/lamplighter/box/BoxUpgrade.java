@@ -32,6 +32,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.runner.guard.GuardLink;
 import lamplighter.runner.guard.ToAgent;
+import lamplighter.transport.WarmUp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,7 @@ final class BoxUpgrade implements Upgradable {
     void takeOver(Predecessor predecessor, RetiredAgents retired) throws IOException {
         CompletableFuture<Boolean> standingBy = agent.node.start(done -> box.standBy(() -> done.accept(true)));
         Json.prepare(State.class);
-        agent.warmUp();
+        WarmUp.run(agent.identity);
         standingBy.join();
 
         State state = predecessor.awaitState(State.class);

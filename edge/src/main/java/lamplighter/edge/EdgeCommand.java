@@ -105,7 +105,7 @@ public final class EdgeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         logs.install(skew.clock());
-        var succession = new Succession(command);
+        var succession = new Succession(command, bucket);
         Predecessor predecessor = succession.predecessor();
         var identity = predecessor == null
                 ? CompletableFuture.supplyAsync(Identity::generate)
@@ -130,6 +130,7 @@ public final class EdgeCommand implements Callable<Integer> {
                         admin)) {
             HostPort adminAddress = admin.start();
             node.onMove(writer::follow);
+            node.onMove(succession::follow);
             var address =
                     new HostPort(listen.host(), edge.start(listen.resolve()).getPort());
             log.log(

@@ -16,6 +16,7 @@ import lamplighter.node.upgrade.Predecessor;
 import lamplighter.node.upgrade.Upgradable;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.roster.Member;
+import lamplighter.transport.WarmUp;
 import lamplighter.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class EdgeUpgrade implements Upgradable {
     /** Returns once the ports are this process's. */
     void takeOver(Predecessor predecessor) throws IOException, InterruptedException {
         Set<String> heard = predecessor.offer(Offer.class).heard();
+        WarmUp.run(identity);
         while (!edge.control.isReady()) {
             Thread.sleep(POLL);
         }

@@ -3,6 +3,7 @@ package lamplighter.node;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.s3.Dialect;
 import lamplighter.s3.Location;
 import lamplighter.s3.StoreConfig;
@@ -56,6 +57,12 @@ public final class BucketOptions {
 
     public Location location() {
         return location;
+    }
+
+    /** The cluster has moved since the flags were given. */
+    public void moveTo(BucketAddress address) {
+        location = Location.parse(address.bucket());
+        endpoint = address.endpoint() == null ? null : StoreConfig.parseEndpoint(address.endpoint());
     }
 
     public StoreConfig config() {

@@ -52,7 +52,7 @@ public record Listening(Channel channel) {
                             .formatted(flag, HostPort.of(address), bound.cause().getMessage()),
                     bound.cause());
         }
-        OPEN.put(flag, bound.channel());
+        OPEN.putIfAbsent(flag, bound.channel());
         var _ = bound.channel().closeFuture().addListener(_ -> OPEN.remove(flag, bound.channel()));
         return new Listening(bound.channel());
     }

@@ -70,6 +70,7 @@ class DriverIT {
     @Test
     void appsOutlastAnUpgradeAndDieWithTheFirstProcess() throws IOException {
         Daemon box = startBox("");
+        edge.served("shop.test");
         edge.increment("shop.test");
         long app = pidOf("shop.test");
 

@@ -14,7 +14,9 @@ import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import lamplighter.e2e.Installed;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,17 +26,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Kills or stops either process at each step of a box's upgrade. By the app's own record, it never runs in two places at once. */
 @Timeout(300)
 class UpgradeFaultsIT {
-    private static final String APP = "committer.test";
 
     private static Path dir;
     private static Cluster cluster;
     private static Probe probe;
     private static Daemon edge;
     private static int boxesMade;
+    private static int appsMade;
 
-    // The box that has the app. Each test leaves the next with another.
+    // The one live box. A test that ends it starts another.
     private static Daemon box;
     private static Installed installed;
+
+    private String app;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
@@ -45,9 +49,21 @@ class UpgradeFaultsIT {
         }
         cluster = Cluster.start(dir);
         cluster.ok("cluster", "set", "lease=4s", "rebalance=off");
-        cluster.ok("hosts", "add", APP);
+
         edge = cluster.edge("e");
         startBox();
+    }
+
+    /** One that saw box after box die would be held back as the cause. */
+    @BeforeEach
+    void addApp() {
+        app = "committer.test" + ++appsMade;
+        cluster.ok("hosts", "add", app);
+    }
+
+    @AfterEach
+    void deleteApp() {
+        cluster.ok("apps", "delete", app);
     }
 
     @AfterAll
@@ -58,9 +74,9 @@ class UpgradeFaultsIT {
     @ParameterizedTest
     @CsvSource({"Offer,KILL", "Ready,KILL", "State,KILL", "Ready,STOP", "State,STOP"})
     void oldProcessCarriesOnWithoutTheNew(String step, String signal) throws IOException {
-        JsonNode before = edge.served(APP);
+        JsonNode before = edge.served(app);
         int logged = box.log().length();
-        try (var socket = Client.webSocket(edge, APP)) {
+        try (var socket = Client.webSocket(edge, app)) {
             long victim = upgradeWithFault(step, "new", signal);
 
             await().atMost(Cluster.PATIENCE)
@@ -69,10 +85,10 @@ class UpgradeFaultsIT {
             Probe.awaitGone(List.of(victim));
             assertThat(socket.echo("still there")).isEqualTo("still there");
         }
-        assertThat(edge.served(APP).path("pid")).isEqualTo(before.path("pid"));
-        int commits = probe.moments(APP, "commit-204").size();
+        assertThat(edge.served(app).path("pid")).isEqualTo(before.path("pid"));
+        int commits = probe.moments(app, "commit-204").size();
         await().atMost(Cluster.PATIENCE)
-                .until(() -> probe.moments(APP, "commit-204").size() > commits);
+                .until(() -> probe.moments(app, "commit-204").size() > commits);
     }
 
     @ParameterizedTest
@@ -88,13 +104,13 @@ class UpgradeFaultsIT {
         "Accepted,new,STOP"
     })
     void appMovesAndNeverRunsTwice(String step, String whom, String signal) throws IOException {
-        long generation = generationIn(edge.served(APP));
-        List<Long> pids = probe.awaitRunning(APP, generation);
+        long generation = generationIn(edge.served(app));
+        List<Long> pids = probe.awaitRunning(app, generation);
         Daemon first = box;
 
         long victim = upgradeWithFault(step, whom, signal);
         startBox();
-        probe.awaitRunning(APP, generationIn(edge.served(APP, answer -> generationIn(answer) > generation)));
+        probe.awaitRunning(app, generationIn(edge.served(app, answer -> generationIn(answer) > generation)));
         if (signal.equals("STOP")) {
             Daemon.signal("CONT", List.of(ProcessHandle.of(victim).orElseThrow()));
             Probe.awaitGone(pids);
@@ -104,21 +120,21 @@ class UpgradeFaultsIT {
         Probe.awaitGone(pids);
         Probe.awaitGone(List.of(first.process().pid()));
         Probe.awaitGone(Installed.successors(first));
-        probe.assertNeverRanTwiceAtOnce(APP);
+        probe.assertNeverRanTwiceAtOnce(app);
     }
 
     @Test
     void newProcessServesWhileTheRetiredOneIsStopped() throws IOException {
-        JsonNode before = edge.served(APP);
+        JsonNode before = edge.served(app);
 
         upgradeWithFault("Commit", "old", "STOP");
         await().atMost(Cluster.PATIENCE).until(() -> !Installed.successors(box).isEmpty());
-        int commits = probe.moments(APP, "commit-204").size();
+        int commits = probe.moments(app, "commit-204").size();
         await().atMost(Cluster.PATIENCE)
-                .until(() -> probe.moments(APP, "commit-204").size() > commits + 50);
+                .until(() -> probe.moments(app, "commit-204").size() > commits + 50);
         box.signal("CONT");
 
-        assertThat(edge.served(APP).path("pid")).isEqualTo(before.path("pid"));
+        assertThat(edge.served(app).path("pid")).isEqualTo(before.path("pid"));
         Daemon first = box;
         startBox();
         assertThat(first.terminate()).isZero();

@@ -3,6 +3,8 @@ package lamplighter.node.upgrade;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.SortedMap;
+import lamplighter.protocol.state.move.BucketAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the processes of one node tell each other. They are of different releases, so this is a stored format, and so is every
@@ -14,7 +16,12 @@ sealed interface Message {
     int FORMAT = 1;
 
     /** What the new process needs in order to start. The ports are by flag. */
-    record Offer(int version, long pid, SortedMap<String, Integer> ports, byte[] body) implements Message {}
+    record Offer(
+            int version,
+            long pid,
+            SortedMap<String, Integer> ports,
+            @Nullable BucketAddress movedTo,
+            byte[] body) implements Message {}
 
     record Ready(String release) implements Message {}
 

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import lamplighter.node.Listening;
 import lamplighter.node.SystemCall;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.move.BucketAddress;
 
 /** The new process's side of an upgrade. Until {@link #takeOver} returns it must not act, and it dies with the old process. */
 public final class Predecessor {
@@ -38,6 +40,10 @@ public final class Predecessor {
         }
         descriptors = files.receive(List.copyOf(offer.ports().values()));
         offer.ports().forEach((flag, port) -> Listening.inherit(flag, descriptor(port)));
+    }
+
+    Optional<BucketAddress> movedTo() {
+        return Optional.ofNullable(offer.movedTo());
     }
 
     public <T> T offer(Class<T> type) throws IOException {

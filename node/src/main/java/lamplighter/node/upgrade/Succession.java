@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import lamplighter.node.BucketOptions;
 import lamplighter.node.Descriptors;
 import lamplighter.node.Listening;
 import lamplighter.node.Signals;
 import lamplighter.node.UnblockedLog;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.BucketMove;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 
@@ -48,14 +51,28 @@ public final class Succession {
     private final List<String> arguments;
     private final @Nullable Predecessor predecessor;
     private final List<Peer> retired = new ArrayList<>();
+    private volatile @Nullable BucketAddress movedTo;
 
-    /** @param command this process's, which the next one is given too */
-    public Succession(CommandSpec command) throws IOException {
+    /**
+     * @param command this process's, which the next one is given too
+     * @param bucket is corrected if an earlier process has followed the cluster to another
+     */
+    public Succession(CommandSpec command, BucketOptions bucket) throws IOException {
         arguments = command.root().commandLine().getParseResult().originalArgs();
         Signals.handle("USR2", Succession::requestUpgrade);
         Installation.keepOwnCode();
         String socket = System.getenv(Successor.VARIABLE);
         predecessor = socket == null ? null : new Predecessor(socket);
+        if (predecessor != null) {
+            predecessor.movedTo().ifPresent(address -> {
+                bucket.moveTo(address);
+                movedTo = address;
+            });
+        }
+    }
+
+    public void follow(BucketMove move) {
+        movedTo = move.to();
     }
 
     /** Null unless an upgrade started this process. */
@@ -114,7 +131,7 @@ public final class Succession {
         Successor.Accepted next;
         try {
             forgetExited();
-            next = Successor.prepare(arguments, node, retired, stopping);
+            next = Successor.prepare(arguments, movedTo, node, retired, stopping);
         } catch (IOException | RuntimeException | LinkageError e) {
             node.resume();
             retired.forEach(earlier -> earlier.pipe.release());

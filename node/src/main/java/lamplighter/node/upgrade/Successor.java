@@ -16,6 +16,8 @@ import lamplighter.node.Listening;
 import lamplighter.node.MessagePipe;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.move.BucketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** The old process's side of one upgrade, up to the commit: it starts the new process, and gives it the node's state. */
 final class Successor {
@@ -37,9 +39,17 @@ final class Successor {
     }
 
     /** Returns with the node paused. If it throws, the new process has been killed, and was never told to act. */
-    static Accepted prepare(List<String> arguments, Upgradable node, List<Peer> retired, CompletableFuture<?> stopping)
+    static Accepted prepare(
+            List<String> arguments,
+            @Nullable BucketAddress movedTo,
+            Upgradable node,
+            List<Peer> retired,
+            CompletableFuture<?> stopping)
             throws IOException, InterruptedException {
-        byte[] offer = Json.encode(node.offer());
+        var ports = new TreeMap<String, Integer>();
+        Listening.all().forEach((flag, port) -> ports.put(flag, Descriptors.of(port)));
+        var offer = new Message.Offer(
+                Message.FORMAT, ProcessHandle.current().pid(), ports, movedTo, Json.encode(node.offer()));
         String name = "lamplighter-" + UUID.randomUUID();
         try (var listener = UnixSocket.listen(name)) {
             var successor = new Successor(Installation.start(arguments, Map.of(VARIABLE, name)), stopping);
@@ -76,11 +86,9 @@ final class Successor {
         return await(accepted, "start", TO_START);
     }
 
-    private String introduce(Peer peer, UnixSocket files, byte[] offer) throws IOException {
-        var ports = new TreeMap<String, Integer>();
-        Listening.all().forEach((flag, port) -> ports.put(flag, Descriptors.of(port)));
-        files.send(List.copyOf(ports.values()));
-        peer.pipe.send(new Message.Offer(Message.FORMAT, ProcessHandle.current().pid(), ports, offer));
+    private String introduce(Peer peer, UnixSocket files, Message.Offer offer) throws IOException {
+        files.send(List.copyOf(offer.ports().values()));
+        peer.pipe.send(offer);
         return await(peer.expect(Message.Ready.class), "get ready", TO_START).release();
     }
 

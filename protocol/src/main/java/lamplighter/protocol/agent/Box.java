@@ -174,16 +174,21 @@ public final class Box {
         }
     }
 
+    /** Whether the roster that it has read is sound and new enough, and has that incarnation. */
+    public boolean canRestore(SavedBox saved) {
+        Member member = roster().named(profile.box());
+        return follower.damage() == null
+                && roster().epoch() >= saved.epoch()
+                && member != null
+                && member.incarnation().equals(saved.incarnation());
+    }
+
     /**
      * Carries on another agent's incarnation, having {@linkplain #reach reached} its epoch. It acts only through later tasks, which
      * the caller must keep back until that agent has retired.
      */
     public void restore(SavedBox saved) {
-        Member member = roster().named(profile.box());
-        if (follower.damage() != null
-                || roster().epoch() < saved.epoch()
-                || member == null
-                || !member.incarnation().equals(saved.incarnation())) {
+        if (!canRestore(saved)) {
             throw new IllegalStateException(
                     "the roster that this process has read does not have incarnation " + saved.incarnation());
         }
@@ -202,7 +207,7 @@ public final class Box {
                 surroundings,
                 new Agent());
         current = incarnation;
-        incarnation.restore(saved, member);
+        incarnation.restore(saved, requireNonNull(roster().named(profile.box())));
         memory.bindings().putAll(saved.seen());
         running.context().scheduler().execute(this::start);
     }

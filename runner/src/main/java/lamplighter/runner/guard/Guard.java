@@ -16,6 +16,7 @@ import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.cgroups.RunCgroups;
 import lamplighter.runner.linux.KillTimer;
@@ -41,6 +42,7 @@ final class Guard {
 
     private final Context context;
     private final String box;
+    private final Consumer<BucketMove> moves;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private final MessagePipe<ToAgent> agent;
     private final Scheduler runsThread = new ProtocolThread("runs");
@@ -51,7 +53,8 @@ final class Guard {
     private boolean ending;
 
     /** Made, like all the rest, on the context's thread. */
-    Guard(Context context, String box, MessagePipe<ToAgent> agent) {
+    Guard(Context context, String box, MessagePipe<ToAgent> agent, Consumer<BucketMove> moves) {
+        this.moves = moves;
         this.context = context;
         this.box = box;
         this.agent = agent;
@@ -79,6 +82,7 @@ final class Guard {
             case ToGuard.Stop(int run) -> withRuns(all -> all.stop(run));
             case ToGuard.Kill(int run) -> withRuns(all -> all.kill(run));
             case ToGuard.AskUnharmed(int run) -> withRuns(all -> all.askUnharmed(run));
+            case ToGuard.Moved(BucketMove move) -> moves.accept(move);
             case ToGuard.Ping _ -> agent.send(new ToAgent.Alive());
             case ToGuard.Dismiss _ -> end(null);
         }

@@ -37,7 +37,7 @@ public final class GuardCommand implements Callable<Integer> {
         log.install(skew.clock());
         Installation.keepOwnCode();
         try (var node = new Node(Role.GUARD, name, bucket.config(), skew.clock())) {
-            Guard guard = node.ask(() -> new Guard(node.context(), name, new MessagePipe<>(0, 1)))
+            Guard guard = node.ask(() -> new Guard(node.context(), name, new MessagePipe<>(0, 1), node::follow))
                     .join();
             return guard.finished().join() ? 0 : 1;
         }

@@ -23,6 +23,7 @@ import lamplighter.node.MessagePipe;
 import lamplighter.protocol.agent.apps.AppGuard;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.BoxCgroup;
 import lamplighter.runner.linux.Orphans;
 import lamplighter.runner.run.Ending;
@@ -73,6 +74,7 @@ public final class GuardLink implements AppGuard {
 
     // What a new guard must be told. This object's lock keeps older news from overtaking newer.
     private ToGuard.@Nullable Lease lease;
+    private ToGuard.@Nullable Moved moved;
     private boolean lapsed;
 
     /** @param history what the guard has said of its start */
@@ -208,6 +210,13 @@ public final class GuardLink implements AppGuard {
     public synchronized void setLapsed(boolean lapsed) {
         this.lapsed = lapsed;
         guard().send(new ToGuard.Lapse(lapsed));
+    }
+
+    public synchronized void follow(BucketMove move) {
+        moved = new ToGuard.Moved(move);
+        if (guard != null) {
+            guard().send(moved);
+        }
     }
 
     /** Whether it has runs, and has frozen them. That is a moment before the lease ends. */
@@ -429,6 +438,7 @@ public final class GuardLink implements AppGuard {
                 guard = next;
                 next.send(new ToGuard.Lapse(lapsed));
                 next.send(requireNonNull(lease));
+                Optional.ofNullable(moved).ifPresent(next::send);
             }
             return true;
         } catch (IOException e) {

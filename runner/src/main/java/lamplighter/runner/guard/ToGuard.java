@@ -1,6 +1,7 @@
 package lamplighter.runner.guard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.run.Run;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public sealed interface ToGuard {
 
     /** Answered by {@link ToAgent.Unharmed}, or else by the run's end. */
     record AskUnharmed(int run) implements ToGuard {}
+
+    /** The cluster has moved, and the old bucket may be gone by the time that a seal is due. */
+    record Moved(BucketMove move) implements ToGuard {}
 
     record Ping() implements ToGuard {}
 

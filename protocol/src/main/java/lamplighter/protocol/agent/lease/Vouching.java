@@ -54,6 +54,9 @@ public final class Vouching {
     private static final Duration LONGEST_PERIOD = Duration.ofMillis(400);
     private static final int REQUESTS_KEPT = 16;
 
+    /** Enough for a hand-over. The next process can name no witness until what was promised has run out. */
+    private static final Duration STOOD_DOWN_HORIZON = Duration.ofSeconds(5);
+
     private final Context context;
     private final Host host;
     private final ShortLease shortLease;
@@ -99,7 +102,7 @@ public final class Vouching {
     public void follow(Settings next) {
         fleetSettings = next;
         settings = standsDown ? next.withWitness(false) : next;
-        if (settings.witness() && !ticking) {
+        if (next.witness() && !ticking) {
             tick(context.now());
         }
     }
@@ -224,7 +227,7 @@ public final class Vouching {
      */
     private LocalTick withinHorizon(LocalTick until) {
         if (!settings.witness()) {
-            return until;
+            return fleetSettings.witness() ? until.orEarlier(ticked.plus(STOOD_DOWN_HORIZON)) : until;
         }
         return until.orEarlier(
                 chosen == null
@@ -256,7 +259,7 @@ public final class Vouching {
         ask(open, due);
         host.vouched();
         beatIfUrgent();
-        ticking = settings.witness() || !open.isEmpty();
+        ticking = fleetSettings.witness() || !open.isEmpty();
         if (ticking) {
             LocalTick next = ticked.plus(period);
             context.at(next, () -> tick(next));

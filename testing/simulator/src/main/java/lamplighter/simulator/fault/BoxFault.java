@@ -48,7 +48,9 @@ public enum BoxFault implements Fault {
     /** On one box or on all, handovers must wait for a quiet moment, and rebalancing finds none. */
     LONG_REQUESTS,
     /** On one box or on all, apps ask to be tried elsewhere. */
-    STARTS_FAIL;
+    STARTS_FAIL,
+    /** SIGUSR2 to one box or to all, again and again. */
+    UPGRADE;
 
     private static final List<String> REQUESTS =
             List.of("put beats/", "put apps/", "put roster", "put ", "delete ", "list ", "get roster", "get ");
@@ -148,6 +150,14 @@ public enum BoxFault implements Fault {
                 oneOrAll(schedule).forEach(box -> box.agent().apps().holdLongRequests(schedule.faultLength(2, 60)));
             case STARTS_FAIL ->
                 oneOrAll(schedule).forEach(box -> box.agent().apps().failStarts(schedule.faultLength(2, 60)));
+            case UPGRADE -> {
+                for (BoxMachine box : oneOrAll(schedule)) {
+                    for (int times = random.between(1, 4); times > 0; times--) {
+                        schedule.during(
+                                random.seconds(0.01, 30), () -> box.agent().upgrade());
+                    }
+                }
+            }
             case SLOW_LINKS -> schedule.slowLinks(schedule.box());
         }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lamplighter.protocol.agent.Box;
 import lamplighter.protocol.agent.Surroundings;
+import lamplighter.protocol.agent.apps.HostedApps;
 import lamplighter.protocol.agent.lease.OwnSeal;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.agent.slots.Tenure;
@@ -19,7 +20,8 @@ public final class Agent {
     private final VirtualProcess guard;
     private final Profile profile;
     private final ModelApps apps;
-    private final Box box;
+    final AgentUpgrade upgrade = new AgentUpgrade(this);
+    private Box box;
     private final List<Runnable> sockets = new ArrayList<>();
     private boolean terminating;
     private boolean onlyTraffic;
@@ -31,11 +33,7 @@ public final class Agent {
         this.guard = machine.spawn(machine.name() + "/guard");
         this.apps = new ModelApps(this, machine);
         Context context = machine.contextOf(process);
-        Mover mover = Mover.in(context);
-        this.box = new Box(
-                context,
-                profile,
-                new Surroundings(apps.hosted, machine.memory, new PageMap(), mover, new ModelSigner(profile.key())));
+        this.box = newBox(context, apps.hosted);
         process.afterEachTask(() -> {
             machine.fleet.observer().stepped(this);
             onlyTraffic = false;
@@ -44,6 +42,27 @@ public final class Agent {
         if (machine.fleet.mayMove()) {
             TargetCheck.startOnBox(context, machine.bucketsOf(process), profile.box(), box::roster);
         }
+    }
+
+    Box newBox(Context context, HostedApps hosted) {
+        return new Box(
+                context,
+                profile,
+                new Surroundings(
+                        hosted, machine.memory, new PageMap(), Mover.in(context), new ModelSigner(profile.key())));
+    }
+
+    void replaceBox(Box next) {
+        box = next;
+    }
+
+    /** SIGUSR2. */
+    public void upgrade() {
+        process.execute(upgrade::begin);
+    }
+
+    public int upgrades() {
+        return upgrade.completed();
     }
 
     public BoxMachine machine() {

@@ -42,7 +42,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     final Agent agent;
     final Scheduler traffic;
     final SeededRandom random;
-    final HostedApps hosted;
+    HostedApps hosted;
 
     private final BoxMachine machine;
     private final Timeline timeline;
@@ -58,6 +58,10 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     private final Map<AppRef, Long> firstReadyAt = new HashMap<>();
     private final List<Runnable> unheard = new ArrayList<>();
     private long guardHearsFrom;
+    private final Set<Commit> unanswered = new LinkedHashSet<>();
+    private final Map<AppRef, ModelRun> inherited = new HashMap<>();
+
+    private record Commit(RunTenure app, long count, byte[] state, Consumer<AppTenure.Commit> then) {}
 
     ModelApps(Agent agent, BoxMachine machine) {
         this.agent = agent;
@@ -65,6 +69,10 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         timeline = machine.world.timeline();
         random = machine.world.forkRandom();
         traffic = new TrafficThread(agent);
+        hosted = newHosted();
+    }
+
+    HostedApps newHosted() {
         AppEvents unlogged = new AppEvents() {
             @Override
             public void gaveWay(String app) {
@@ -87,7 +95,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                 AppHost.DEFAULT_HANG_TIMEOUT,
                 traffic,
                 unlogged);
-        hosted = new HostedApps(
+        return new HostedApps(
                 host,
                 new AppTimeouts(usual.start(), machine.fleet.workload().idleTimeout(), usual.drain(), usual.stop()),
                 this);
@@ -98,13 +106,41 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         SimulatedFleet fleet = machine.fleet;
         long count = fleet.nextCount();
         fleet.observer().committing(app, count);
-        app.commit(AppState.of(app.app().id(), count, fleet.drawStateSize(random)), outcome -> {
-            if (agent.process().isAlive()) {
-                fleet.world().counters().add(outcome);
-                fleet.observer().committed(app, count, outcome);
-                traffic.execute(() -> then.accept(outcome));
+        send(new Commit(app, count, AppState.of(app.app().id(), count, fleet.drawStateSize(random)), then));
+    }
+
+    private void send(Commit commit) {
+        unanswered.add(commit);
+        commit.app.commit(commit.state, outcome -> {
+            if (unanswered.remove(commit) && agent.process().isAlive()) {
+                machine.world.counters().add(outcome);
+                machine.fleet.observer().committed(commit.app, commit.count, outcome);
+                traffic.execute(() -> commit.then.accept(outcome));
             }
         });
+    }
+
+    /** In an upgrade. As through the state API, the next agent makes the commits that the last had not answered. */
+    void passTo(HostedApps next, Runnable restore) {
+        hosted = next;
+        var byTenure = new HashMap<RunTenure, ModelRun>();
+        for (ModelRun run : allRuns()) {
+            byTenure.put(run.tenure(), run);
+            inherited.put(run.tenure().app(), run);
+        }
+        runs.clear();
+        restore.run();
+        if (!inherited.isEmpty()) {
+            throw new IllegalStateException("an upgrade lost the runs of " + inherited.keySet());
+        }
+        List<Commit> commits = List.copyOf(unanswered);
+        unanswered.clear();
+        for (Commit commit : commits) {
+            ModelRun run = byTenure.get(commit.app);
+            if (run != null) {
+                send(new Commit(run.tenure(), commit.count, commit.state, commit.then));
+            }
+        }
     }
 
     /** The incarnation that the guard last heard of. */
@@ -135,6 +171,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                 guardCatchesUp(); // The guard has confirmed that the last one's apps are gone.
             }
             incarnation = newIncarnation;
+            agent.upgrade.leaseExtended(newIncarnation, until);
             tellGuard(() -> frozenFrom = until.plus(Lease.STOP_MARGIN));
         }
     }
@@ -174,10 +211,15 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
 
     @Override
     public AppRun start(RunTenure tenure, AppRun.Listener listener) {
-        var run = new ModelRun(this, tenure, listener);
+        ModelRun known = inherited.remove(tenure.app());
+        var run = known != null ? known : new ModelRun(this, tenure, listener);
         runs.computeIfAbsent(tenure.slot(), _ -> new LinkedHashSet<>()).add(run);
-        agent.startsAnApp();
-        run.begin();
+        if (known != null) {
+            run.passTo(tenure, listener);
+        } else {
+            agent.startsAnApp();
+            run.begin();
+        }
         return run;
     }
 

@@ -29,8 +29,7 @@ final class ModelRun implements AppRun {
     private final ModelApps apps;
     private final SimulatedFleet fleet;
     private final Scheduler traffic;
-    private final RunTenure app;
-    private final Listener listener;
+
     private final AppCost cost;
     private final Release release;
     private final Duration idleTimeout;
@@ -40,6 +39,10 @@ final class ModelRun implements AppRun {
     private @Nullable BoxRequest longRequest;
     private LocalTick visitedAt = LocalTick.LONG_AGO;
     private @Nullable BoxRequest lastVisit;
+    private RunTenure app;
+    private Listener listener;
+    private boolean executing;
+    private boolean fetching;
     private boolean listening;
     private boolean ending;
     private boolean gone;
@@ -72,6 +75,21 @@ final class ModelRun implements AppRun {
         if (apps.areReal()) {
             workByItself();
         }
+    }
+
+    /** To the next agent, which hears again how far its start has come. */
+    void passTo(RunTenure tenure, Listener next) {
+        app = tenure;
+        listener = next;
+        boolean hasStarted = executing;
+        traffic.execute(() -> {
+            if (!gone) {
+                listener.heldBack(fetching);
+                if (hasStarted) {
+                    listener.started();
+                }
+            }
+        });
     }
 
     @Override
@@ -193,6 +211,7 @@ final class ModelRun implements AppRun {
     }
 
     private void fetch() {
+        fetching = true;
         listener.heldBack(true);
         apps.fetch(app.app(), app.definition(), failure -> {
             if (failure.isPresent()) {
@@ -206,6 +225,8 @@ final class ModelRun implements AppRun {
     }
 
     private void execute() {
+        fetching = false;
+        executing = true;
         startUp(cost.start().isZero() ? 0 : START_STEPS);
         if (!gone) {
             listener.started();
