@@ -71,6 +71,9 @@ final class ObservedBeat {
     @Nullable
     StoreTime beatingAt;
 
+    /** When it is to be stopped, if it rides on. See {@link RideEnds}. */
+    LocalTick rideEnds = LocalTick.LONG_AGO;
+
     /** When each edge last said that the box has stopped asking it for vouches. */
     private final Map<String, LocalTick> silentTo = new HashMap<>(0);
 

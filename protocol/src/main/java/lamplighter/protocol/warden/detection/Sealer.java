@@ -22,6 +22,7 @@ public final class Sealer {
     private final BeatTable table;
     private final BeatScanner scanner;
     private final Withdrawals withdrawals;
+    private final RideEnds rideEnds = new RideEnds();
 
     public Sealer(
             Context context, RosterFollower follower, BeatTable table, BeatScanner scanner, Withdrawals withdrawals) {
@@ -55,6 +56,7 @@ public final class Sealer {
             if (member != null && observed.isRead() && observed.beat() == null) {
                 barUnreadable(observed, member);
             } else if (age != null && !Beat.signalsSeal(observed.signal)) {
+                bookEndOfRide(observed, age, member);
                 switch (SealRule.decide(evidence(observed, age), grace, deference, now)) {
                     case SealRule.Wait(LocalTick until) ->
                         next = until == null || (next != null && next.isBefore(until)) ? next : until;
@@ -63,7 +65,11 @@ public final class Sealer {
                             scanner.read(observed);
                         }
                     }
-                    case SealRule.Revoke(WitnessTerm term) -> withdrawals.revoke(requireNonNull(observed.beat()), term);
+                    case SealRule.Revoke(WitnessTerm term) -> {
+                        if (!WitnessedSealRule.answerDue(term, now).isBefore(observed.rideEnds.plus(deference))) {
+                            withdrawals.revoke(requireNonNull(observed.beat()), term);
+                        }
+                    }
                     case SealRule.Seal seal -> {
                         if (seal.witnessed() || !table.spares(observed)) {
                             seal(observed, requireNonNull(observed.beat()), seal);
@@ -83,6 +89,25 @@ public final class Sealer {
     public void readAhead(String box, boolean again) {
         if (table.member(box) != null && (again || !table.of(box).isRead())) {
             scanner.read(table.of(box));
+        }
+    }
+
+    /** A strained bucket's deadlines have no room for turns. */
+    private void bookEndOfRide(ObservedBeat observed, BeatAge age, @Nullable Member member) {
+        Beat beat = observed.isRead() ? observed.beat() : null;
+        if (beat == null
+                || member == null
+                || beat.witnesses() == null
+                || !beat.witnesses().ridesOut()) {
+            return;
+        }
+        LocalTick leaseEnds = age.watchEnds(beat.lease());
+        if (observed.rideEnds.isBefore(leaseEnds)
+                && table.isOverdue(member)
+                && !observed.isMissedByWitnesses(context.now())
+                && !context.bucketHealth().strained(context.now())) {
+            observed.rideEnds = rideEnds.book(
+                    leaseEnds, beat.load().slots(), follower.roster().timings().spareRate());
         }
     }
 
