@@ -1,5 +1,7 @@
 package lamplighter.box;
 
+import lamplighter.protocol.agent.ReceiptWarmUp;
+
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -119,6 +121,7 @@ public final class Agent implements AutoCloseable {
         var _ = acting.thenRunAsync(
                 () -> TargetCheck.startOnBox(node.context(), node.buckets(), settings.name(), box::roster),
                 node.context().scheduler());
+side.scheduler().execute(() -> ReceiptWarmUp.run(profile, new KeySigner(identity)));
 
         LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
     }
