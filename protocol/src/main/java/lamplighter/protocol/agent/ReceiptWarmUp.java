@@ -33,7 +33,8 @@ public final class ReceiptWarmUp {
         var self = new Member(1, "", 1, profile, BoxState.SERVING);
         var gone = new Departure(1, "", "", 1, never, "");
         Change start = Change.restarting(0, Settings.DEFAULT, 1, Set.of());
-        Change join = Change.ofMembers(List.of(gone), List.of(self), new TreeMap<>()).withHeirs(new int[] {0, 1});
+        Change join =
+                Change.ofMembers(List.of(gone), List.of(self), new TreeMap<>()).withHeirs(new int[] {0, 1});
         Roster roster = Roster.EMPTY.next(start).next(join);
         var watch = new ProgressMark.Watch("", 0, 0, ProgressMark.Order.FORWARD, never);
         RosterHead head = RosterHead.fresh("", "", never, start)

@@ -66,8 +66,7 @@ final class Inquest {
     /** Why the app must not start, or null. */
     @Nullable
     String objectionTo(AppId app) {
-        Suspicion.HeldBack held =
-                stored().reviewed(ownership.roster()).heldBack().get(app);
+        Suspicion.HeldBack held = reviewed().heldBack().get(app);
         if (held != null && hasNews()) {
             holding.proceed(); // Its time is up once the binding says so.
         }
@@ -145,7 +144,7 @@ final class Inquest {
 
     /** What the next write is to say. */
     Suspicion next() {
-        return stored().reviewed(ownership.roster())
+        return reviewed()
                 .with(tried.isEmpty() || !isOpen() ? null : ownership.trials().in(holding))
                 .settled(ages, now());
     }
@@ -175,6 +174,11 @@ final class Inquest {
 
     private boolean isOpen() {
         return stored().isOpen(ownership.roster(), now());
+    }
+
+    /** By the stored roster, so that a hold does not end on one box for deaths that the next has not heard of. */
+    private Suspicion reviewed() {
+        return stored().reviewed(ownership.follower().roster());
     }
 
     private Suspicion stored() {
