@@ -1,7 +1,5 @@
 package lamplighter.box;
 
-import lamplighter.protocol.agent.ReceiptWarmUp;
-
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -22,6 +20,7 @@ import lamplighter.node.doctor.StoreCheck;
 import lamplighter.protocol.agent.Box;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.Memory;
+import lamplighter.protocol.agent.ReceiptWarmUp;
 import lamplighter.protocol.agent.Surroundings;
 import lamplighter.protocol.agent.apps.AppGuard;
 import lamplighter.protocol.agent.apps.AppHost;
@@ -121,7 +120,7 @@ public final class Agent implements AutoCloseable {
         var _ = acting.thenRunAsync(
                 () -> TargetCheck.startOnBox(node.context(), node.buckets(), settings.name(), box::roster),
                 node.context().scheduler());
-side.scheduler().execute(() -> ReceiptWarmUp.run(profile, new KeySigner(identity)));
+        side.scheduler().execute(() -> ReceiptWarmUp.run(profile, new KeySigner(identity)));
 
         LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
     }
