@@ -94,7 +94,9 @@ int main(void) {
   signal(SIGPIPE, SIG_IGN);
   start();
   int status = state("GET", "", &issued);
-  if ((status != 200 && status != 404) || add(0) < 0) errx(1, "cannot read or commit the state");
+  if ((status != 200 && status != 404) || (COMMITS_AT_START && add(0) < 0))
+    errx(1, "cannot read or commit the state");
+  saved = issued;
 
   struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(atoi(getenv("PORT")))};
   int server = socket(AF_INET, SOCK_STREAM, 0);

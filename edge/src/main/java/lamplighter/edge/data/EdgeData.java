@@ -59,7 +59,7 @@ public final class EdgeData implements EdgeDisk, Closeable {
 
     public static EdgeData in(Path folder, String edge, Context context) throws IOException {
         try {
-            return new EdgeData(folder, edge, Path.of("/dev/shm"), context.scheduler(), context.uniqueId());
+            return new EdgeData(folder, edge, memory(), context.scheduler(), context.uniqueId());
         } catch (IOException e) {
             throw new IOException(
                     "cannot use --data " + folder + ": " + (e.getClass() == IOException.class ? e.getMessage() : e));
@@ -131,6 +131,15 @@ public final class EdgeData implements EdgeDisk, Closeable {
         routes.close();
         ledger.close();
         lock.close();
+    }
+
+    /** Under systemd, a dynamic user's files in /dev/shm go when its unit stops. */
+    private static Path memory() throws IOException {
+        String runtime = System.getenv("RUNTIME_DIRECTORY");
+        boolean usable = runtime != null
+                && Files.isDirectory(Path.of(runtime))
+                && Files.getFileStore(Path.of(runtime)).type().equals("tmpfs");
+        return Path.of(usable ? runtime : "/dev/shm");
     }
 
     private static Identity identityIn(Path key) throws IOException {
