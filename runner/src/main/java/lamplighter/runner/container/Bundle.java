@@ -33,6 +33,9 @@ final class Bundle {
     /** Every machine has this folder, and keeps no program in it. */
     static final Path FOLDER = Path.of("/dev/shm");
 
+    /** The sandbox sees it empty. The runtime has no use for it, yet fails if the box's own cgroup there is private. */
+    private static final Path V1_FREEZER = Path.of("/sys/fs/cgroup/freezer");
+
     private static final int CLONE_FS = 0x200;
     private static final int CLONE_NEWNS = 0x20000;
     private static final int AT_EMPTY_PATH = 0x1000;
@@ -62,6 +65,9 @@ final class Bundle {
             file("hosts", "127.0.0.1 localhost app\n".getBytes(UTF_8));
             file("resolv.conf", ("nameserver " + Router.NAME_SERVER + "\n").getBytes(UTF_8));
             MOUNT.call(init, file("init", new byte[0]), "", MS_BIND, "");
+            if (Files.isDirectory(V1_FREEZER)) {
+                MOUNT.call("none", V1_FREEZER, "tmpfs", READ_ONLY | NO_SETUID_OR_DEVICES, "mode=755");
+            }
         });
     }
 
