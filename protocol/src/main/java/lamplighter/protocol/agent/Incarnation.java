@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent;
 
+import lamplighter.protocol.state.cluster.Timings;
+
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -376,8 +378,13 @@ final class Incarnation {
         }
 
         @Override
-        public @Nullable Duration insistence() {
-            return self == null ? null : follower.roster().timings().beatInsistence();
+        public Timings timings() {
+            return follower.roster().timings();
+        }
+
+        @Override
+        public boolean isAdmitted() {
+            return self != null;
         }
 
         @Override

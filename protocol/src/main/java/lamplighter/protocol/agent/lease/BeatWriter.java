@@ -31,9 +31,9 @@ public final class BeatWriter {
     public interface Body {
         Beat compose(long sequence);
 
-        /** The gap between copies of a beat that the throttle keeps refusing, or null to back off as usual. */
-        @Nullable
-        Duration insistence();
+        Timings timings();
+
+        boolean isAdmitted();
 
         /** The beat of that number is the one stored, and no other that was sent can land. */
         void landed(long sequence);
@@ -54,7 +54,7 @@ public final class BeatWriter {
         }
     }
 
-    private static final double PERIOD_JITTER = 0.02;
+    
 
     private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO);
     private static final Duration LEAST_GAP = Duration.ofMillis(100);
@@ -66,6 +66,7 @@ public final class BeatWriter {
     private final Body body;
 
     private final LocalTick born;
+    private final BeatSchedule schedule;
 
     /**
      * Beats up to this number were sent as creates, and can land again once the key has been collected. A warden's
@@ -99,6 +100,7 @@ public final class BeatWriter {
         this.tag = replaces;
         this.body = body;
         born = context.now();
+        schedule = new BeatSchedule(context.random());
     }
 
     /** As an agent passes it to its successor, while it {@link #isAtRest}. */
@@ -190,7 +192,7 @@ public final class BeatWriter {
         }
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
-        Duration gap = body.insistence();
+        Duration gap = body.isAdmitted() ? body.timings().beatInsistence() : null;
         Backoff backoff = new BeatBackoff(context, period(context.now()), this::renewalDue, gap != null);
         step = HedgedRetry.<PutResult>write(
                 context, gap == null ? backoff : backoff.insisting(context, gap), this::send, _ -> {});
@@ -274,17 +276,15 @@ public final class BeatWriter {
         boolean hasNews = landed < firstWithNews;
         acknowledgedSequence = landed;
         sequenceAtLastLanding = sequence;
-        Duration earlierLease = acknowledged.lease();
+        
         acknowledged = unsettled.getOrDefault(landed, EXPIRED);
         unsettled.clear();
         strictestUnsettled = null;
         steadySince = steadySince();
         roundBegan = null;
 
-        // Boxes that stretch their leases together would otherwise beat in waves.
-        boolean stretched = acknowledged.lease().compareTo(earlierLease.multipliedBy(2)) > 0;
-        Duration period = Spans.times(period(now), stretched ? context.random().nextDouble(0.25, 1) : 1);
-        step = context.at(acknowledged.sent().plus(hasNews ? LEAST_GAP : period), this::beat);
+        LocalTick turn = schedule.turnAfter(acknowledged.sent(), period(now));
+        step = context.at(hasNews ? acknowledged.sent().plus(LEAST_GAP) : turn, this::beat);
         body.landed(landed);
         body.termsChanged();
     }
@@ -294,9 +294,6 @@ public final class BeatWriter {
     }
 
     private Duration period(LocalTick now) {
-        boolean throttling = context.bucketHealth().throttling(now);
-        Duration usual = Timings.beatPeriod(acknowledged.lease(), throttling);
-        // Boxes that resumed together after an outage drift apart again.
-        return Spans.times(usual, context.random().nextDouble(1 - PERIOD_JITTER, 1 + PERIOD_JITTER));
+        return body.timings().beatPeriod(acknowledged.lease(), context.bucketHealth().throttling(now));
     }
 }

@@ -118,7 +118,7 @@ final class Inquest {
     }
 
     Duration turn() {
-        Duration unseen = Timings.beatPeriod(ownership.roster().timings().lease(), false);
+        Duration unseen = ownership.roster().timings().beatPeriod();
         return Spans.max(
                 SHORTEST_TURN,
                 Spans.times(unseen.plusSeconds(ages.values().stream().reduce(0, Math::max)), MARGIN));

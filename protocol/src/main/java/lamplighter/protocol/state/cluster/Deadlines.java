@@ -66,7 +66,7 @@ public record Deadlines(Timings timings, int slots) {
         double sealRate = sound ? claimRate : claimRate + timings.boxes() / Spans.seconds(timings.rosterPoll());
 
         var steps = new EnumMap<Step, Duration>(Step.class);
-        steps.put(Step.BEAT_OVERDUE, Timings.beatPeriod(lease, !sound).plus(Timings.BEAT_SLACK));
+        steps.put(Step.BEAT_OVERDUE, timings.beatPeriod(lease, !sound).plus(Timings.BEAT_SLACK));
         steps.put(Step.MARK_LATE, Timings.MARK_LATE);
         steps.put(Step.FIRST_TAKEOVER, timings.takeoverDelay(timings.boxes()));
         Duration watchBegan = sum(steps, Step.FIRST_TAKEOVER).plus(listing);

@@ -12,8 +12,17 @@ import org.jspecify.annotations.Nullable;
 public record Timings(Settings settings, int boxes) {
     public static final Duration SHORTEST_LEASE = Duration.ofSeconds(2);
     public static final Duration LONGEST_LEASE = Duration.ofSeconds(20);
-    /** The lease of a fleet whose beats fit the budget: the shortest that rides out an outage of 5 s. */
-    private static final Duration USUAL_LEASE = Duration.ofMillis(7200);
+    /** The beat period of a fleet whose beats fit the budget. */
+    private static final Duration USUAL_PERIOD = Duration.ofMillis(1500);
+
+    /** Larger fleets take more of the budget instead, for as long as the bucket gives it. */
+    private static final Duration LONGEST_USUAL_PERIOD = Duration.ofSeconds(6);
+
+    /** What a lease adds to the period: an outage of 5 s, the last copy's lead, the stop margin and the clocks' error. */
+    private static final Duration RIDDEN_OUT = Duration.ofMillis(5700);
+
+    /** It adds up to this much more for a large fleet, whose beats queue at the throttle after that outage. */
+    private static final Duration QUEUE_AFTER_OUTAGE = Duration.ofMillis(400);
 
     /** How often the first warden lists the beats. A lease is watched from the listing that first shows its beat. */
     public static final Duration LEADERS_LISTING = Duration.ofMillis(150);
@@ -38,16 +47,10 @@ public record Timings(Settings settings, int boxes) {
     /** Local clocks may run this much fast or slow, so two of them may differ by twice as much. */
     private static final double CLOCK_RATE_ERROR = 0.005;
 
-    /** The usual lease is then the outage, 1.5 s between beats, the last copy's lead and the stop margin. */
+    /** The proportion of the usual lease, for one that was set or stretched. */
     private static final double BEATS_PER_LEASE = 4.8;
 
-    /**
-     * A larger fleet beats less often, and its lease grows by twice as much: once for the period, and once because its
-     * beats take that long to pass the throttle after an outage. Beyond this period, the lease is in proportion again.
-     */
-    private static final double LONGEST_STRETCHED_PERIOD_SECONDS = 2.8;
-
-    private static final double BUDGET_SHARE_OF_BEATS = 0.359;
+    private static final double BUDGET_SHARE_OF_BEATS = 0.37;
     /** As a share of the lease. */
     private static final double THROTTLED_BEAT_PERIOD = 0.3;
 
@@ -70,12 +73,17 @@ public record Timings(Settings settings, int boxes) {
         if (settings.witness()) {
             return LONGEST_LEASE;
         }
-        double period = boxes / (BUDGET_SHARE_OF_BEATS * settings.budget());
-        double usual = USUAL_LEASE.toMillis() / 1e3;
-        double seconds = period > LONGEST_STRETCHED_PERIOD_SECONDS
-                ? period * BEATS_PER_LEASE
-                : usual + 2 * Math.max(0, period - usual / BEATS_PER_LEASE);
-        return Spans.min(LONGEST_LEASE, Duration.ofMillis(100 * (long) Math.ceil(10 * seconds)));
+        return Spans.min(LONGEST_USUAL_PERIOD, affordablePeriod()).plus(slack());
+    }
+
+    /** In tenths of a second, so that few joins change it. */
+    private Duration affordablePeriod() {
+        long tenths = Math.round(10 * boxes / (BUDGET_SHARE_OF_BEATS * settings.budget()));
+        return Spans.max(USUAL_PERIOD, Duration.ofMillis(100 * tenths));
+    }
+
+    private Duration slack() {
+        return RIDDEN_OUT.plus(Spans.min(QUEUE_AFTER_OUTAGE, affordablePeriod().minus(USUAL_PERIOD)));
     }
 
     /** The lease that a box states now: longer when the bucket is slow or throttling. */
@@ -90,12 +98,14 @@ public record Timings(Settings settings, int boxes) {
         return Spans.max(Spans.times(lease(), 2.8), Spans.ofSeconds(affordable));
     }
 
-    public static Duration beatPeriod(Duration lease, boolean throttling) {
-        Duration stretched = Spans.min(
-                Spans.times(USUAL_LEASE, 1 / BEATS_PER_LEASE)
-                        .plus(lease.minus(USUAL_LEASE).dividedBy(2)),
-                Spans.ofSeconds(LONGEST_STRETCHED_PERIOD_SECONDS));
-        return Spans.max(stretched, Spans.times(lease, throttling ? THROTTLED_BEAT_PERIOD : 1 / BEATS_PER_LEASE));
+    /** How often a box beats while the bucket is well. */
+    public Duration beatPeriod() {
+        return beatPeriod(lease(), false);
+    }
+
+    /** How often a box beats that states this lease. */
+    public Duration beatPeriod(Duration lease, boolean throttling) {
+        return Spans.max(Spans.min(affordablePeriod(), lease.minus(slack())), Spans.times(lease, throttling ? THROTTLED_BEAT_PERIOD : 1 / BEATS_PER_LEASE));
     }
 
     /** The part of a span, granted on one node's clock, that another may rely on by its own. */
@@ -158,7 +168,7 @@ public record Timings(Settings settings, int boxes) {
     /** The requests a second left for moves, once beats and polls have had theirs. */
     public double spareRate() {
         double quiet = boxes
-                * (1e9 / beatPeriod(lease(), false).toNanos()
+                * (1e9 / beatPeriod().toNanos()
                         + 1e9 / rosterPoll().toNanos());
         return Math.max(0.1 * settings.budget(), USABLE_BUDGET * settings.budget() - quiet);
     }
@@ -170,7 +180,7 @@ public record Timings(Settings settings, int boxes) {
 
     /** What is left of it for a warden's reads and seals, while this many boxes beat at the usual rate and poll closely. */
     public double sealRate(int living) {
-        double theirs = living * (1 / Spans.seconds(beatPeriod(lease(), false)) + 1 / Spans.seconds(closePoll()));
+        double theirs = living * (1 / Spans.seconds(beatPeriod()) + 1 / Spans.seconds(closePoll()));
         return Math.max(0.1 * settings.budget(), USABLE_IN_A_BROWN_OUT * settings.budget() - theirs);
     }
 

@@ -353,6 +353,6 @@ public final class BeatTable {
         Duration lease = leaseOf(observed);
         boolean throttled = context.bucketHealth().throttling(context.now())
                 || lease.compareTo(follower.roster().timings().lease()) > 0;
-        return Timings.beatPeriod(lease, throttled);
+        return follower.roster().timings().beatPeriod(lease, throttled);
     }
 }

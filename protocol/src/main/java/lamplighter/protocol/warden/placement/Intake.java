@@ -60,7 +60,7 @@ final class Intake {
             boolean started = arrived.stream().allMatch(slot -> slot.starting() == 0);
             Duration took = now.since(sentAt);
             if (started && trusted && arrived.size() == batch.size()) {
-                resize(took.minus(Timings.beatPeriod(roster.timings().lease(), false)));
+                resize(took.minus(roster.timings().beatPeriod()));
                 batch.clear();
             } else if (started && took.compareTo(UNWANTED_AFTER) >= 0) {
                 size *= 2;

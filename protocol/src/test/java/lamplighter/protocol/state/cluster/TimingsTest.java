@@ -1,5 +1,7 @@
 package lamplighter.protocol.state.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -15,9 +17,18 @@ class TimingsTest {
     void throttledBeatsOfTheReferenceFleetLeaveMostOfABrownOutForMoves(long leaseMillis) {
         var timings = new Timings(Settings.DEFAULT.withLeaseMillis(leaseMillis), 600);
 
-        Duration period = Timings.beatPeriod(timings.lease(LATENCY, true), true);
+        Duration period = timings.beatPeriod(timings.lease(LATENCY, true), true);
 
         assertThat(600 * 1000.0 / period.toMillis()).isLessThan(Settings.DEFAULT.budget() / 3.0 / 8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1500, 7200", "1000, 1500, 7200", "3000, 2700, 8800", "5000, 4500, 10600", "10000, 6000, 12100"})
+    void theLeaseIsOnePeriodAndAConstant(int boxes, long periodMillis, long leaseMillis) {
+        var timings = new Timings(Settings.DEFAULT, boxes);
+
+        assertThat(timings.beatPeriod()).hasMillis(periodMillis);
+        assertThat(timings.lease()).hasMillis(leaseMillis);
     }
 
     @Test
