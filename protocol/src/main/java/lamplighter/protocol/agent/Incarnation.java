@@ -130,6 +130,7 @@ final class Incarnation {
         strikes = new Strikes(context, vacancy.strikes(), vacancy.since());
         condition = new Condition(context, strikes);
         this.warden = warden;
+        warden.onWritesWanted(scope.whileOpen(this::probeWrites));
         // A warden writes on what it has read. A box with no lease must find out whether it can read at all.
         queries = new RosterQueries(
                 outer, follower, edgeSessions, surroundings.signer(), () -> lease.runsOnBeats() && !warden.isOn());
@@ -261,7 +262,6 @@ final class Incarnation {
             agent.died("the bucket was recovered while it was joining, and may have lost its seal");
             return;
         }
-        probeWrites();
         if (beatWriter.isSuspended()) {
             reachability.startAfresh();
             beatWriter.resume();
@@ -337,10 +337,9 @@ final class Incarnation {
                 : agent.complaint();
     }
 
-    /** A warden whose writes were refused seals nobody until several have landed, so it does not wait for its next beat. */
     private void probeWrites() {
-        if (warden.isOn() && context.bucketHealth().refusedWrites().areLikely()) {
-            beatWriter.beatSoon();
+        if (warden.wantsWrites()) {
+            beatWriter.probe();
         }
     }
 
@@ -382,10 +381,13 @@ final class Incarnation {
             return follower.roster().timings();
         }
 
+        /** The roster does not show how many others are joining too. */
         @Override
-        public boolean isAdmitted() {
-            return self != null;
+        public Duration retryGap() {
+            return self == null ? timings().beatPeriod(Timings.LONGEST_LEASE, false) : timings().beatRetry();
         }
+
+        
 
         @Override
         public void landed(long sequence) {

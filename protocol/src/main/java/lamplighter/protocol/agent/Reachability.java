@@ -59,7 +59,7 @@ final class Reachability {
     /** A busy bucket refuses calls of every kind. One that refuses only this box's reads may do so for ever. */
     private boolean beatsAreRefusedToo() {
         // Under a throttle it beats only every few seconds, and those of the last ten may all have been lucky.
-        return !context.elapsed(context.bucketHealth().refusedWrites().failedAt(), LATELY)
+        return !context.elapsed(context.bucketHealth().writes().failedAt(), LATELY)
                 || !context.elapsed(context.bucketHealth().writeThrottledAt(), Timings.LONGEST_LEASE.multipliedBy(2));
     }
 }

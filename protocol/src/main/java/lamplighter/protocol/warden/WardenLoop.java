@@ -1,5 +1,7 @@
 package lamplighter.protocol.warden;
 
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+
 import java.time.Duration;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
@@ -93,10 +95,9 @@ final class WardenLoop {
         return writer.wroteTheMark();
     }
 
-    /** It seals nobody until several writes have landed, and an agent that waits for its name has no beat to write. */
+    /** Its working time runs only while it writes, and an agent that waits for its name has no beat to write. */
     private boolean mustProbeWrites() {
-        return !takeover.hasIncarnation()
-                && context.bucketHealth().refusedWrites().areLikely();
+        return !takeover.hasIncarnation() && table.wantsWrites() && context.elapsed(follower.mark().at(), WorkingTime.STEP);
     }
 
     private void list() {

@@ -28,6 +28,7 @@ public final class WardenRole {
     private final Announcer announcer;
     private final Mover mover;
     private @Nullable WardenLoop loop;
+    private Runnable probe = () -> {};
 
     /** @param incarnation gives the agent's current one, or the empty string */
     public WardenRole(
@@ -51,6 +52,16 @@ public final class WardenRole {
         return takeover;
     }
 
+    /** Whether its box should beat out of turn, to show that a silent one could have. */
+    public boolean wantsWrites() {
+        return table.wantsWrites();
+    }
+
+    /** @param task runs whenever that may have changed */
+    public void onWritesWanted(Runnable task) {
+        probe = task;
+    }
+
     public boolean isOn() {
         return loop != null;
     }
@@ -62,6 +73,7 @@ public final class WardenRole {
             return;
         }
         table.rosterRead();
+        probe.run();
         withdrawals.follow(follower.roster());
         if (takeover.isWarden()) {
             work("at rank " + takeover.rank());

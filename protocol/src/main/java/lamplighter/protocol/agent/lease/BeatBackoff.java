@@ -12,23 +12,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aims a beat's copies at the moment when the apps must stop. Each waits at most half of the time that is left, and the
  * last leaves just in time to be acknowledged, so the box rides out any outage that is over by then. While there is slack,
- * copies slow down to the beat period, which leaves a returning bucket to the boxes that have none.
+ * unanswered copies slow down to the beat period, which leaves a returning bucket to the boxes that have none.
  */
 final class BeatBackoff implements Backoff {
     /** Nearly every put is answered in this time. */
     private static final Duration LAST_COPY_LEAD = Duration.ofMillis(270);
 
     private static final Duration LEAST_GAP = Duration.ofMillis(180);
-    private static final Duration ONCE_LAPSED = Duration.ofMillis(800);
+    
 
     private final Context context;
     private final Duration period;
     private final Supplier<LocalTick> stopsAt;
-    private final boolean mayInsist;
+    private final Duration retryGap;
 
-    /** @param mayInsist whether the fleet is small enough for every box to resend often */
-    BeatBackoff(Context context, Duration period, Supplier<LocalTick> stopsAt, boolean mayInsist) {
-        this.mayInsist = mayInsist;
+    /** @param retryGap the longest wait after a failure */
+    BeatBackoff(Context context, Duration period, Duration retryGap, Supplier<LocalTick> stopsAt) {
+        this.retryGap = retryGap;
         this.context = context;
         this.period = period;
         this.stopsAt = stopsAt;
@@ -38,8 +38,11 @@ final class BeatBackoff implements Backoff {
     public Duration next(@Nullable Failure failure, int times) {
         LocalTick now = context.now();
         Duration stalled = context.bucketHealth().resendAfter();
-        Duration first = failure == null ? stalled : context.jitter(LEAST_GAP);
-        Duration usual = Backoff.doubling(first, times);
+        Duration gap = Spans.max(retryGap, context.bucketHealth().latency());
+        // Calls fail at random. Backing off further saves no request, and leaves an unlucky box fewer tries than its warden.
+        Duration usual = failure == null
+                ? Backoff.doubling(stalled, times)
+                : context.jitter(Spans.min(gap, Backoff.doubling(LEAST_GAP, times)));
         Duration lead =
                 Spans.max(LAST_COPY_LEAD, Spans.times(context.bucketHealth().latency(), 1.5));
         Duration left = stopsAt.get().minus(lead).leftAt(now);
@@ -48,14 +51,10 @@ final class BeatBackoff implements Backoff {
             if (beforeStop.compareTo(lead.multipliedBy(3).dividedBy(4)) > 0) {
                 return beforeStop.dividedBy(2); // A spare, in case that one is slow.
             }
-            return Spans.max(failure == null ? stalled : Duration.ZERO, context.jitter(Spans.min(usual, ONCE_LAPSED)));
+            return failure == null ? Spans.max(stalled, context.jitter(gap)) : usual;
         }
         Duration aimed = left.compareTo(LEAST_GAP.multipliedBy(2)) < 0 ? left : left.dividedBy(2);
-        boolean throttled = failure != null && failure.kind() == Failure.Kind.THROTTLED;
-        if (throttled && mayInsist && !context.bucketHealth().isSlow()) {
-            // A throttle refuses at random. Backing off saves it no request, and leaves an unlucky box too few tries.
-            usual = Spans.min(usual, context.jitter(ONCE_LAPSED));
-        }
+        
         return Spans.min(aimed, Spans.min(usual, Spans.max(stalled, period)));
     }
 }

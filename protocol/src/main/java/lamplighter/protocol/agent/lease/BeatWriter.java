@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent.lease;
 
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+
 import java.time.Duration;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -33,7 +35,10 @@ public final class BeatWriter {
 
         Timings timings();
 
-        boolean isAdmitted();
+        /** The longest wait after a copy has failed. */
+        Duration retryGap();
+
+        
 
         /** The beat of that number is the one stored, and no other that was sent can land. */
         void landed(long sequence);
@@ -142,6 +147,14 @@ public final class BeatWriter {
         }
     }
 
+    /** Beats one step of the {@link WorkingTime} after the last, though there is nothing new to say. */
+    public void probe() {
+        if (roundBegan == null && acknowledgedSequence >= Math.max(1, firstWithNews)) {
+            step.cancel();
+            step = context.at(acknowledged.sent().plus(WorkingTime.STEP), this::beat);
+        }
+    }
+
     /** Begins no further beat until {@link #resume}. One that is under way is still settled. */
     public void suspend() {
         suspended = true;
@@ -192,10 +205,8 @@ public final class BeatWriter {
         }
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
-        Duration gap = body.isAdmitted() ? body.timings().beatInsistence() : null;
-        Backoff backoff = new BeatBackoff(context, period(context.now()), this::renewalDue, gap != null);
-        step = HedgedRetry.<PutResult>write(
-                context, gap == null ? backoff : backoff.insisting(context, gap), this::send, _ -> {});
+        Backoff backoff = new BeatBackoff(context, period(context.now()), body.retryGap(), this::renewalDue);
+        step = HedgedRetry.<PutResult>write(context, backoff, this::send, _ -> {});
     }
 
     private void send(Consumer<PutResult> attempt) {

@@ -108,7 +108,7 @@ final class BindingAccess {
     int patience() {
         BucketHealth health = context.bucketHealth();
         return health.throttling(context.now())
-                        && !context.elapsed(health.refusedWrites().failedAt(), Deadlines.REBOUND)
+                        && !context.elapsed(health.writes().failedAt(), Deadlines.REBOUND)
                 ? 3
                 : 1;
     }

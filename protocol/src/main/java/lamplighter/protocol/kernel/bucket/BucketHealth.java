@@ -33,11 +33,7 @@ public final class BucketHealth {
     /** Up to this share of the latest calls, refusals are no brown-out. It takes two in a row to pass it. */
     private static final double STRAY_REFUSALS = 0.4;
 
-    /** Reads fail, or are throttled, at random, so it takes this many in a row to show an outage. */
-    private static final int READS_OF_AN_OUTAGE = 6;
-
-    /** If over half of the latest sixteen tries to read the roster failed, some box goes a whole lease without a read. */
-    private static final int MOST_OF_SIXTEEN = 10;
+    
 
     private double latencyNanos = 50e6;
     private Duration lastLatency = Duration.ZERO;
@@ -51,22 +47,20 @@ public final class BucketHealth {
     private LocalTick throttledAt = LocalTick.LONG_AGO;
     private LocalTick writeThrottledAt = LocalTick.LONG_AGO;
     private LocalTick bindingThrottledAt = LocalTick.LONG_AGO;
-    private LocalTick readsChokedAt = LocalTick.LONG_AGO;
+    
     private LocalTick spellBegan = LocalTick.LONG_AGO;
     private LocalTick spellEnds = LocalTick.LONG_AGO;
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
     private LocalTick returnedAt = LocalTick.LONG_AGO;
-    private LocalTick readsReturnedAt = LocalTick.LONG_AGO;
-    /** One bit for each of the latest tries to read the roster, set until it is answered. */
-    private char rosterTries;
-
-    private int readsFailed;
-    private int readsThrottled;
-    private LocalTick readsThrottledSince = LocalTick.LONG_AGO;
+    private boolean lastReadFailed;
     private final Attempts attempts = new Attempts();
     private final Map<Access, LocalTick> waitingSince = new EnumMap<>(Access.class);
     private final Map<Access, LocalTick> askedAt = new EnumMap<>(Access.class);
-    private final RefusedWrites refusedWrites = new RefusedWrites();
+    private final WorkingTime writes = new WorkingTime(WorkingTime.STEP, Duration.ZERO);
+
+    /** Reads back off, so two in a row would be too rare for the deadlines. */
+    private final WorkingTime rosterReads = new WorkingTime(Duration.ofSeconds(1), WorkingTime.STEP);
+
     private final Borrowing borrowing = new Borrowing();
     private @Nullable Failure lastFailure;
     private Duration longestStuck = Duration.ZERO;
@@ -83,11 +77,7 @@ public final class BucketHealth {
 
     public void answered(Access access, LocalTick sent, LocalTick now) {
         heard(access, now);
-        if (access == Access.READ) {
-            readsThrottled = 0;
-            readsFailed = 0;
-            refusedWrites.read(true, now);
-        }
+        lastReadFailed &= access != Access.READ;
         lastingThrottledShare -= LASTING_WEIGHT * lastingThrottledShare;
         attempts.ended(false);
         lastLatency = now.since(sent);
@@ -108,23 +98,16 @@ public final class BucketHealth {
     public void failed(Access access, Failure failure, LocalTick sent, LocalTick now) {
         lastFailure = failure;
         attempts.ended(true);
-        if (access == Access.READ) {
-            refusedWrites.read(false, now);
-            if (failure.kind() != Failure.Kind.THROTTLED && ++readsFailed >= READS_OF_AN_OUTAGE) {
-                readsReturnedAt = now;
-            }
-        }
+        lastReadFailed |= access == Access.READ;
         if (failure.kind() != Failure.Kind.THROTTLED) {
             return;
         }
         heard(access, now);
         writeThrottledAt = access == Access.WRITE ? now : writeThrottledAt;
-        if (access == Access.READ && readsThrottled++ == 0) {
-            readsThrottledSince = now;
-        }
+        
         if (!borrowing.yieldTo(sent, now)) {
             lastingThrottledShare += LASTING_WEIGHT * (1 - lastingThrottledShare);
-            readsChokedAt = choked() && !throttlesWrites(now) ? now : readsChokedAt;
+            
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
             if (throttledShare > STRAY_REFUSALS) {
                 noteThrottling(now);
@@ -132,25 +115,21 @@ public final class BucketHealth {
         }
     }
 
-    /** No box can resume or claim without the roster, so that is an outage of reads, whichever others are answered. */
-    public void rosterUnreadable(LocalTick now) {
-        readsReturnedAt = now;
-    }
-
-    /** The roster's reads are counted apart, since a warden's listings may all succeed while most of these fail. */
-    public void rosterAsked(LocalTick now) {
-        if (Integer.bitCount(rosterTries) >= MOST_OF_SIXTEEN && !throttlesWrites(now)) {
-            readsChokedAt = now;
+    /** A beat whose reply was lost must be read back, so writes prove nothing while reads fail. */
+    public void wrote(LocalTick sent, LocalTick now) {
+        if (!lastReadFailed && !isAway(now)) {
+            writes.answered(sent, now);
         }
-        rosterTries = (char) (rosterTries << 1 | 1);
     }
 
-    public void rosterAnswered() {
-        rosterTries = (char) (rosterTries & ~1);
+    /** Of beats, seals and the roster. Bindings are left out, since a store may throttle their prefix alone. */
+    public WorkingTime writes() {
+        return writes;
     }
 
-    private boolean throttlesWrites(LocalTick now) {
-        return !writeThrottledAt.plus(LONGEST_MEMORY).isBefore(now);
+    /** They are timed apart, since a warden's listings may all succeed while these fail. */
+    public WorkingTime rosterReads() {
+        return rosterReads;
     }
 
     /** One call has failed again and again for that long, whatever became of the others. */
@@ -166,10 +145,7 @@ public final class BucketHealth {
         if (isAway(now)) {
             returnedAt = now;
         }
-        boolean allThrottled = readsThrottled >= READS_OF_AN_OUTAGE && !now.isBefore(readsThrottledSince.plus(OUTAGE));
-        if (allThrottled || isAway(Access.READ, now)) {
-            readsReturnedAt = now;
-        }
+        
         waitingSince.remove(access);
         // A call that is still wanted is sent again sooner. One that was abandoned must not be an outage for ever.
         askedAt.forEach((kind, at) -> {
@@ -189,19 +165,7 @@ public final class BucketHealth {
         return since != null && !now.isBefore(since.plus(OUTAGE));
     }
 
-    /** Whether a box that stays silent now can be blamed for it. */
-    public boolean takesBeats(LocalTick now) {
-        return !isAway(now) && !refusedWrites.areLikely();
-    }
-
-    /** When it last began to {@linkplain #takesBeats take beats} again. */
-    public LocalTick takesBeatsSince() {
-        return returnedAt.orLater(readsReturnedAt).orLater(refusedWrites.endedAt());
-    }
-
-    public RefusedWrites refusedWrites() {
-        return refusedWrites;
-    }
+    
 
     /** About what share of the latest attempts had to be repeated, for whatever reason. */
     public double failingShare(LocalTick now) {
@@ -303,15 +267,7 @@ public final class BucketHealth {
         return returnedAt;
     }
 
-    /** The same for reads alone, where a run of failures or throttles counts too. */
-    public LocalTick readsReturnedAt() {
-        return readsReturnedAt;
-    }
-
-    /** When most reads, or most of the roster's, were last being refused while no write was. A brown-out throttles both. */
-    public LocalTick readsChokedAt() {
-        return readsChokedAt;
-    }
+    
 
     /** Why the latest call failed, or null if it was answered. */
     public @Nullable Failure lastFailure() {

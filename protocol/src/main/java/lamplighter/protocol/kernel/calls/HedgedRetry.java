@@ -88,6 +88,9 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
         next = context.after(backoff.next(null, attempt), this::start);
         if (awaitingReply) {
             context.bucketHealth().attempts().ended(true);
+            if (isLikeABeat()) {
+                context.bucketHealth().writes().failed(began);
+            }
         }
         context.bucketHealth().attempts().sent(attempt > 1);
         awaitingReply = true;
@@ -100,7 +103,7 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
             } else {
                 context.bucketHealth().answered(access, began, context.now());
                 if (isLikeABeat()) {
-                    context.bucketHealth().refusedWrites().answered(context.now());
+                    context.bucketHealth().wrote(began, context.now());
                 }
                 cancel();
                 verdict.accept(result);
@@ -127,7 +130,7 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
         }
         context.bucketHealth().failed(access, failure, began, context.now());
         if (isLikeABeat()) {
-            context.bucketHealth().refusedWrites().failed(context.now());
+            context.bucketHealth().writes().failed(context.now());
         } else if (access == BucketHealth.Access.WRITE && failure.kind() == Failure.Kind.THROTTLED) {
             context.bucketHealth().bindingThrottled(context.now());
         }

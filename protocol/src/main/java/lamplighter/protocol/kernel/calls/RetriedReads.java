@@ -1,5 +1,9 @@
 package lamplighter.protocol.kernel.calls;
 
+import lamplighter.protocol.kernel.time.LocalTick;
+
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+
 import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
@@ -28,15 +32,20 @@ public final class RetriedReads {
     /** As {@link #get}, for a read of the roster, which has a deadline: see {@link Backoff#insisting}. */
     public static Scheduler.Timer insisting(
             Context context, String key, @Nullable ETag known, Duration gap, Consumer<GetResult> reply) {
+        WorkingTime working = context.bucketHealth().rosterReads();
+        LocalTick began = context.now();
+        int[] copies = {0};
         return HedgedRetry.<GetResult>read(
                 context,
                 Backoff.usual(context).insisting(context, gap),
                 attempt -> {
-                    context.bucketHealth().rosterAsked(context.now());
+                    if (copies[0]++ > 0) {
+                        working.failed(context.now());
+                    }
                     CheckedGet.send(context.bucket(), key, known, attempt);
                 },
                 result -> {
-                    context.bucketHealth().rosterAnswered();
+                    working.answered(began, context.now());
                     reply.accept(result);
                 });
     }

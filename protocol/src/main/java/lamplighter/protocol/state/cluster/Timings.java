@@ -1,5 +1,7 @@
 package lamplighter.protocol.state.cluster;
 
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+
 import java.time.Duration;
 import lamplighter.protocol.kernel.time.Spans;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +61,7 @@ public record Timings(Settings settings, int boxes) {
     private static final double BUDGET_SHARE_OF_CLOSE_POLLS = 0.15;
     private static final double BUDGET_SHARE_OF_INSISTENCE = 0.6;
     private static final Duration LEAST_INSISTENCE = Duration.ofMillis(250);
-    /** A copy that follows another by this much ends it, though on a slow bucket its reply may still be on the way. */
-    private static final Duration STALLED_COPY = Duration.ofMillis(400);
+    
 
     private static final double USABLE_BUDGET = 0.88;
     private static final double USABLE_IN_A_BROWN_OUT = 0.31;
@@ -138,9 +139,9 @@ public record Timings(Settings settings, int boxes) {
         return Spans.max(LEAST_INSISTENCE, Spans.ofSeconds(boxes / (BUDGET_SHARE_OF_INSISTENCE * settings.budget())));
     }
 
-    /** The same for a beat, or null if the fleet is too large to afford it. */
-    public @Nullable Duration beatInsistence() {
-        return insistence().compareTo(STALLED_COPY) < 0 ? insistence() : null;
+    /** The longest wait after a beat has failed. The whole fleet may be waiting, and then asks for about the budget. */
+    public Duration beatRetry() {
+        return WorkingTime.STEP.plus(Spans.ofSeconds(0.75 * boxes / settings.budget()));
     }
 
     private Duration pollWithin(double shareOfBudget) {

@@ -14,8 +14,7 @@ final class ReadQueue {
 
     private static final int MOST_HOPEFUL = 64;
 
-    /** Half of the time after which a box that cannot read the roster calls itself unwell, or stops beating. */
-    private static final Duration UNREADABLE_AFTER = Timings.LONGEST_LEASE.dividedBy(2);
+    
 
     private final Context context;
     private final Runnable read;
@@ -34,7 +33,6 @@ final class ReadQueue {
     }
 
     void readUnlessReading() {
-        noteIfUnreadable();
         if (readingSince == null) {
             begin();
         }
@@ -67,7 +65,7 @@ final class ReadQueue {
     }
 
     void finished() {
-        noteIfUnreadable();
+        
         readingSince = null;
         List<Runnable> tasks = afterThis;
         afterThis = new ArrayList<>();
@@ -77,12 +75,7 @@ final class ReadQueue {
         }
     }
 
-    /** Listings may work meanwhile, and a warden would then blame the boxes for what it cannot do itself. */
-    private void noteIfUnreadable() {
-        if (unanswered().compareTo(UNREADABLE_AFTER) > 0) {
-            context.bucketHealth().rosterUnreadable(context.now());
-        }
-    }
+    
 
     private void begin() {
         readingSince = context.now();

@@ -1,5 +1,7 @@
 package lamplighter.protocol.warden.detection;
 
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -32,37 +34,34 @@ import org.jspecify.annotations.Nullable;
  * version is ever watched for a lease twice.
  */
 public final class BeatTable {
-    /** The rest of the 45 s is for the stamps' error, and for the seal and the roster to get through. */
-    private static final Duration LONGEST_EXCUSE = Duration.ofSeconds(34);
-
-    /** Time for a box to read again after an outage, and to say so in its next beat. */
-    static final Duration CURED_WITHIN = Timings.LONGEST_LEASE.dividedBy(2);
+    /** A warden starts its {@link WorkingTime} once a beat is this late. */
+    private static final Duration LATE = Timings.BEAT_SLACK.dividedBy(2);
 
     private final Context context;
     private final RosterFollower follower;
     private final Map<String, ObservedBeat> beats = new LinkedHashMap<>();
     private final Map<String, Member> members = new HashMap<>();
-    private final WorkingTime working;
-    private final LateBeats lateBeats;
+    
     private long indexedEpoch;
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
     private int listed;
     private int onTime;
 
-    /** Since when this node has been listing, and has seen no box come back from an outage. */
-    private @Nullable LocalTick calmSince;
+    private boolean wantsWrites;
+
+    /** When a box was last seen to beat again after its lease was over. */
+    private LocalTick comebackAt = LocalTick.LONG_AGO;
 
     public BeatTable(Context context, RosterFollower follower) {
         this.context = context;
         this.follower = follower;
-        working = new WorkingTime(context.bucketHealth());
-        lateBeats = new LateBeats(context);
+        
     }
 
     /** Takes up the last read of the roster, with the watches in its progress mark. */
     public void rosterRead() {
-        working.answered(follower.readAt());
+        
         ProgressMark.Seen seen = follower.mark();
         if (seen.at().equals(markSeenAt)) {
             return;
@@ -79,7 +78,7 @@ public final class BeatTable {
 
     /** For a box that goes off duty. Its watches stay good, but the bodies that it read grow stale. */
     public void forgetBodies() {
-        calmSince = null;
+        wantsWrites = false;
         beats.values().forEach(observed -> {
             observed.read = null;
             observed.renewedAt = LocalTick.LONG_AGO;
@@ -97,7 +96,7 @@ public final class BeatTable {
         return observed.isMissedByWitnesses(context.now())
                 || (observed.isRead()
                         && isOverdue(observed)
-                        && missed(observed).compareTo(periodOf(observed).plus(Timings.BEAT_SLACK)) >= 0);
+                        && missed(observed).compareTo(periodOf(observed).plus(LATE)) >= 0);
     }
 
     public void reportedSilent(String box, String edge) {
@@ -195,78 +194,33 @@ public final class BeatTable {
         return observed.seemsSince(context.now()).plus(periodOf(observed));
     }
 
-    /** For how long it has been seen to miss that beat, while the bucket worked. */
+    /**
+     * For how much {@link WorkingTime} it has been seen to miss that beat. A box that cannot read the roster says that it is
+     * unwell, and beats no more until it can, so for it those reads must have worked too.
+     */
     Duration missed(ObservedBeat observed) {
-        if (isLeftBehind(observed)) {
-            return observed.seenAt.since(nextDue(observed));
+        if (observed.age == null) {
+            return Duration.ZERO;
         }
-        return observed.age == null ? Duration.ZERO : silentSince(observed, nextDue(observed));
+        BucketHealth health = context.bucketHealth();
+        LocalTick due = nextDue(observed);
+        Duration missed = health.writes().between(due, observed.seenAt);
+        return observed.signal == BoxState.UNWELL.signal()
+                ? Spans.min(missed, health.rosterReads().between(due, observed.seenAt))
+                : missed;
     }
 
     /**
-     * For how long it has been seen to stay away while no other box came back from an outage. A store that starts cold
-     * answers a warden's open connections long before it has accepted everyone's new ones.
+     * The same since any box last came back after its lease. A store that starts cold answers a warden's open connections long
+     * before it has accepted everyone's new ones.
      */
     Duration lull(ObservedBeat observed) {
-        BucketHealth health = context.bucketHealth();
-        if (isLeftBehind(observed)) {
-            return missed(observed);
-        }
-        return calmSince == null || !health.takesBeats(context.now())
-                ? Duration.ZERO
-                : silentSince(observed, calmSince.orLater(health.takesBeatsSince()));
+        return context.bucketHealth().writes().between(comebackAt, observed.seenAt);
     }
 
-    /**
-     * While beats are hard to get through, each box has the longest lease in which to do so. The deadlines have room for that,
-     * except after an outage.
-     */
-    LocalTick sparedUntil(ObservedBeat observed) {
-        if (mayAwaitTheRoster(observed)) {
-            return observed.seemsSince(context.now()).plus(LONGEST_EXCUSE);
-        }
-        // A box that states the longest lease also beats seldom, so it has had no more tries than the others.
-        Duration spared = Spans.max(Timings.LONGEST_LEASE, leaseOf(observed).plus(periodOf(observed)));
-        return beatsAreHard() && context.elapsed(context.bucketHealth().readsReturnedAt(), Deadlines.KNOWN_AFTER_OUTAGE)
-                ? observed.seemsSince(context.now()).plus(spared)
-                : LocalTick.LONG_AGO;
-    }
-
-    /** Whether a seal that is due must wait for that, or for this node to find out that writes land. */
-    boolean spares(ObservedBeat observed) {
-        if (isLeftBehind(observed)) {
-            return false;
-        }
-        boolean doubted = context.now().isBefore(sparedUntil(observed));
-        return doubted
-                || (beatsAreHard() && context.bucketHealth().refusedWrites().demandVerdicts(context.now()));
-    }
-
-    /** A lapsed box that cannot read the roster says that it is unwell, and stops beating. Its heirs would read no better. */
-    private boolean mayAwaitTheRoster(ObservedBeat observed) {
-        Beat beat = observed.beat();
-        return beat != null
-                && beat.state() == BoxState.UNWELL
-                && !context.elapsed(context.bucketHealth().readsChokedAt(), CURED_WITHIN);
-    }
-
-    /** A bucket may refuse half of the writes for good. That excuses no box that stays silent while this node's keep landing. */
-    private boolean isLeftBehind(ObservedBeat observed) {
-        BucketHealth health = context.bucketHealth();
-        return observed.age != null
-                && context.elapsed(observed.seemsSince(context.now()), LONGEST_EXCUSE)
-                && !context.elapsed(observed.seenAt, BucketHealth.OUTAGE)
-                && health.refusedWrites()
-                        .landedOftenSince(
-                                nextDue(observed).orLater(observed.age.since()).orLater(health.readsReturnedAt()));
-    }
-
-    /** A slow bucket is left out. Leases stretch on one, and its deadlines have no room for more. */
-    private boolean beatsAreHard() {
-        BucketHealth health = context.bucketHealth();
-        return !health.isSlow()
-                && (health.refusedWrites().areCommon()
-                        || lateBeats.areCommonAmong(follower.roster().members().size()));
+    /** Whether a beat is late, so that this node must keep writing for its working time to run. */
+    public boolean wantsWrites() {
+        return wantsWrites;
     }
 
     /** If the mark says that the box was beating long after this version was stamped, the version has been put back. */
@@ -286,10 +240,7 @@ public final class BeatTable {
         }
     }
 
-    /** The working time from then until its beat was last seen. One slow listing must not make the whole fleet look late. */
-    Duration silentSince(ObservedBeat observed, LocalTick since) {
-        return working.between(since, observed.seenAt);
-    }
+    
 
     void saw(ObservedBeat observed, ETag tag, StoreTime stamped, long size, StoreTime storeNow) {
         LocalTick now = context.now();
@@ -298,17 +249,8 @@ public final class BeatTable {
         if (before != null
                 && !before.tag().equals(tag)
                 && signal == observed.signal
-                && context.elapsed(nextDue(observed), Timings.BEAT_SLACK)) {
-            BucketHealth health = context.bucketHealth();
-            if (observed.seemsSince(now).isBefore(health.takesBeatsSince())) {
-                calmSince = now;
-            }
-            // A beat that was late through an outage of everything, or that nobody was watching, says nothing of the
-            // next.
-            if (health.readsReturnedAt().isBefore(observed.seemsSince(now))
-                    && nextDue(observed).isBefore(observed.seenAt)) {
-                lateBeats.came(observed.box);
-            }
+                && observed.seemsSince(now).plus(leaseOf(observed)).isBefore(observed.seenAt)) {
+            comebackAt = now;
         }
         observed.saw(tag, stamped, storeNow, signal, now);
         observed.sawNews(Beat.newsOfSize(size));
@@ -321,9 +263,7 @@ public final class BeatTable {
     void pageListed() {
         BucketHealth health = context.bucketHealth();
         usualLease = follower.roster().timings().lease(health.latency(), health.throttling(context.now()));
-        working.answered(context.now());
-        lateBeats.forgetOld();
-        calmSince = calmSince == null ? context.now() : calmSince;
+        
     }
 
     /** @param began when a listing began that has now ended; what it did not show, and nothing since, is absent */
@@ -340,6 +280,12 @@ public final class BeatTable {
                 .filter(observed -> !Beat.signalsSeal(observed.signal))
                 .count();
         onTime = (int) all().stream().filter(this::isOnTime).count();
+        Duration enough = follower.roster().timings().grace().plus(Timings.LONGEST_TAKEOVER_DELAY);
+        wantsWrites = all().stream()
+                .anyMatch(observed -> observed.age != null
+                        && !Beat.signalsSeal(observed.signal)
+                        && nextDue(observed).plus(LATE).isBefore(observed.seenAt)
+                        && Spans.min(missed(observed), lull(observed)).compareTo(enough) < 0);
     }
 
     private boolean isOverdue(ObservedBeat observed) {

@@ -1,5 +1,7 @@
 package lamplighter.protocol.warden.detection;
 
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+
 import java.time.Duration;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;

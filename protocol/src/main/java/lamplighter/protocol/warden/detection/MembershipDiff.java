@@ -1,5 +1,9 @@
 package lamplighter.protocol.warden.detection;
 
+import lamplighter.protocol.kernel.time.LocalTick;
+
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -112,17 +116,19 @@ public final class MembershipDiff {
         // Its first beat shows nothing, and may be the last that this warden saw before an outage or a pause.
         BucketHealth health = context.bucketHealth();
         boolean deaf = beat.sequence() > 1
-                && health.takesBeats(context.now())
-                && context.elapsed(observed.signalSince.orLater(health.takesBeatsSince()), HEARD_WITHIN)
+                && table.isOnTime(observed)
+                && health.rosterReads().between(observed.signalSince, observed.renewedAt).compareTo(HEARD_WITHIN) >= 0
                 && !health.throttling(context.now());
         return deaf ? BoxState.UNWELL : member.state();
     }
 
     /** A box that cannot read calls itself unwell. It is not to blame if this warden could not read either. */
     private boolean isExcused(BoxState state) {
-        BucketHealth health = context.bucketHealth();
+        WorkingTime reads = context.bucketHealth().rosterReads();
+        LocalTick since = context.now().minus(Timings.LONGEST_LEASE);
         return state == BoxState.UNWELL
-                && !context.elapsed(health.readsReturnedAt().orLater(health.readsChokedAt()), BeatTable.CURED_WITHIN);
+                && since.isBefore(reads.failedAt())
+                && reads.between(since, context.now()).compareTo(Timings.LONGEST_LEASE.dividedBy(2)) < 0;
     }
 
     /** A joiner that is silent already, or a stray beat from long ago or from before {@code recover}, would only be sealed again. */

@@ -35,7 +35,7 @@ public final class ProgressReport {
                 watch = watch == null ? null : displacementIn(before, member).orElse(watch);
                 due = LocalTick.LONG_AGO;
             } else if (observed.renewedAt.equals(LocalTick.LONG_AGO) || isOverdue(table, observed, now)) {
-                due = watch.seemsOver(table.leaseOf(observed), now).orLater(table.sparedUntil(observed));
+                due = watch.seemsOver(table.leaseOf(observed), now);
             } else {
                 continue;
             }

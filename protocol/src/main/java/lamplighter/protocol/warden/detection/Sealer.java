@@ -65,16 +65,13 @@ public final class Sealer {
                             scanner.read(observed);
                         }
                     }
+
                     case SealRule.Revoke(WitnessTerm term) -> {
                         if (!WitnessedSealRule.answerDue(term, now).isBefore(observed.rideEnds.plus(deference))) {
                             withdrawals.revoke(requireNonNull(observed.beat()), term);
                         }
                     }
-                    case SealRule.Seal seal -> {
-                        if (seal.witnessed() || !table.spares(observed)) {
-                            seal(observed, requireNonNull(observed.beat()), seal);
-                        }
-                    }
+                    case SealRule.Seal seal -> seal(observed, requireNonNull(observed.beat()), seal);
                 }
             }
         }
