@@ -500,6 +500,11 @@ final class Incarnation {
                 }
                 case ToBox.RosterAnswer answer -> queries.answered(answer);
                 case ToBox.Sealed sealed -> heardOfSeals(sealed.receipt());
+                case ToBox.Listed listed -> {
+                    if (holdings != null) {
+                        holdings.listed(listed.tags());
+                    }
+                }
                 case ToBox.Look look -> {
                     if (holdings != null) {
                         holdings.look(look.slot());

@@ -120,6 +120,7 @@ public final class ControlPlane {
         }
         poll();
         tick();
+        new BindingLister(context, follower, routes).start();
     }
 
     public Router router() {

@@ -1,5 +1,11 @@
 package lamplighter.protocol.agent.slots;
 
+import lamplighter.protocol.kernel.time.LocalTick;
+
+import java.util.LinkedHashSet;
+
+import java.util.SequencedSet;
+
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,12 +16,12 @@ import lamplighter.protocol.state.roster.Roster;
 /**
  * Looks at each held binding in turn. While its owner lives, a binding that the bucket has lost can be written back, and
  * one that went backwards can be proved so. Once the owner is gone, nobody can do either.
+ *
+ * <p>One that an edge has lately listed with the right tag is left out, so a quiet fleet with an edge reads none.
  */
 final class BindingChecks {
-    private static final Duration SHORTEST_ROUND = Duration.ofSeconds(10);
-
-    /** Of the spare rate, for the whole fleet's checks. */
-    private static final double SHARE = 0.05;
+    /** Of a round: until a little after an edge's next listing. */
+    private static final double CHECK_LASTS = 0.6;
 
     /** A bucket that is slow or throttles gets this many times fewer checks. */
     private static final int SLOWER_WHEN_STRAINED = 8;
@@ -23,7 +29,8 @@ final class BindingChecks {
     private final OwnershipContext ownership;
     private final Context context;
     private final NavigableMap<Integer, Holding> held;
-    private int last = -1;
+    private final SequencedSet<Integer> unchecked = new LinkedHashSet<>();
+    private LocalTick roundBegan = LocalTick.LONG_AGO;
     private int turnsSkipped;
 
     BindingChecks(OwnershipContext ownership, NavigableMap<Integer, Holding> held) {
@@ -33,23 +40,42 @@ final class BindingChecks {
         schedule();
     }
 
-    private void schedule() {
+    void listed(Map<Integer, String> tags) {
+        roundBegan = context.now();
+        held.forEach((slot, holding) -> {
+            if (holding.isCheckedBy(tags.getOrDefault(slot, ""))) {
+                unchecked.remove(slot);
+            } else {
+                unchecked.add(slot);
+            }
+        });
+        checkNext();
+    }
+
+    private Duration round() {
         Roster roster = ownership.roster();
-        Duration round = Spans.max(
-                SHORTEST_ROUND,
-                Spans.ofSeconds(roster.slots() / (SHARE * roster.timings().spareRate())));
-        context.after(round.dividedBy(Math.max(1, held.size())), this::checkNext);
+        return roster.timings().bindingRound(roster.slots());
+    }
+
+    private void schedule() {
+        context.after(round().dividedBy(Math.max(1, held.size())), () -> {
+            checkNext();
+            schedule();
+        });
     }
 
     private void checkNext() {
-        Map.Entry<Integer, Holding> next = held.higherEntry(last);
-        next = next == null ? held.firstEntry() : next;
-        boolean due = !context.bucketHealth().strained(context.now()) || ++turnsSkipped >= SLOWER_WHEN_STRAINED;
-        if (next != null && ownership.leaseRunning() && due) {
-            turnsSkipped = 0;
-            last = next.getKey();
-            next.getValue().checkBinding();
+        if (context.bucketHealth().strained(context.now()) && ++turnsSkipped < SLOWER_WHEN_STRAINED) {
+            return;
         }
-        schedule();
+        if (unchecked.isEmpty() && context.elapsed(roundBegan, Spans.times(round(), CHECK_LASTS))) {
+            roundBegan = context.now();
+            unchecked.addAll(held.keySet());
+        }
+        Holding next = unchecked.isEmpty() || !ownership.leaseRunning() ? null : held.get(unchecked.removeFirst());
+        if (next != null) {
+            turnsSkipped = 0;
+            next.checkBinding();
+        }
     }
 }

@@ -81,6 +81,7 @@ public final class Holding implements Tenure {
     private volatile Phase phase = Phase.OPEN;
     private volatile boolean mayWake;
     private volatile LocalTick currentAt = LocalTick.LONG_AGO;
+    private volatile LocalTick wantedCurrentAt = LocalTick.LONG_AGO;
     private ETag tag;
     private long readUnderEpoch;
     private String reason = "";
@@ -230,7 +231,13 @@ public final class Holding implements Tenure {
 
     /** Whether {@link #binding} has every write that had landed by then. Any thread may ask. */
     boolean wasCurrentAfter(LocalTick moment) {
+        wantedCurrentAt = wantedCurrentAt.orLater(moment);
         return moment.isBefore(currentAt);
+    }
+
+    /** An edge's word cannot answer that question, so once it is open only a read will do. */
+    boolean isCheckedBy(String listedTag) {
+        return tag.value().equals(listedTag) && !currentAt.isBefore(wantedCurrentAt);
     }
 
     CommitQueue commits() {

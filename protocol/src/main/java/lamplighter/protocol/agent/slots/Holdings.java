@@ -67,6 +67,7 @@ public final class Holdings {
     private final Budget budget;
     private final OpenSlots openSlots;
     private final SlotReads reads;
+    private final BindingChecks checks;
     private final StatePages pages;
     private final PageUpkeep pageUpkeep;
     private final SlotCatalog catalog;
@@ -128,7 +129,7 @@ public final class Holdings {
         ablePeers = new AblePeers(ownership);
         disowned = new DisownedSlots(ownership, host::beatSoon);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
-        var _ = new BindingChecks(ownership, held);
+        checks = new BindingChecks(ownership, held);
         reads.checkFormer(self.box(), budget.as(Priority.COMMIT));
     }
 
@@ -365,6 +366,11 @@ public final class Holdings {
         if (holding != null) {
             holding.look();
         }
+    }
+
+    /** An edge has listed the bindings. */
+    public void listed(Map<Integer, String> tags) {
+        checks.listed(tags);
     }
 
     /** Hands everything over, whether or not it has another heir. */

@@ -144,6 +144,11 @@ public record Timings(Settings settings, int boxes) {
         return WorkingTime.STEP.plus(Spans.ofSeconds(0.75 * boxes / settings.budget()));
     }
 
+    /** How long an owner takes to read all its bindings, if no edge lists them: a twentieth of the spare rate goes on that. */
+    public Duration bindingRound(int slots) {
+        return Spans.max(LONGEST_POLL, Spans.ofSeconds(20.0 * slots / spareRate()));
+    }
+
     private Duration pollWithin(double shareOfBudget) {
         Duration affordable = Spans.ofSeconds(boxes / (shareOfBudget * settings.budget()));
         return Spans.min(LONGEST_POLL, Spans.max(Duration.ofSeconds(1), affordable));

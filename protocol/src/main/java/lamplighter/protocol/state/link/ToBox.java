@@ -1,5 +1,9 @@
 package lamplighter.protocol.state.link;
 
+import java.util.Objects;
+
+import java.util.Map;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Withdrawal.class),
     @JsonSubTypes.Type(ToBox.CatalogQuery.class),
     @JsonSubTypes.Type(ToBox.Look.class),
+    @JsonSubTypes.Type(ToBox.Listed.class),
     @JsonSubTypes.Type(ToBox.RosterAnswer.class),
     @JsonSubTypes.Type(ToBox.Sealed.class),
     @JsonSubTypes.Type(ToBox.Dropped.class)
@@ -70,6 +75,13 @@ public sealed interface ToBox {
 
     /** An operator may have left an order in this slot's binding. Only a hint (rule 13). */
     record Look(int slot) implements ToBox {}
+
+    /** The tags that a listing showed for the box's bindings, by slot; empty for one that is missing. Only a hint. */
+    record Listed(Map<Integer, String> tags) implements ToBox {
+        public Listed {
+            Objects.requireNonNull(tags);
+        }
+    }
 
     /** To the {@link ToEdge.RosterQuery} with that serial. It has no update if the edge has none that is signed and newer. */
     record RosterAnswer(long serial, @Nullable RosterUpdate update) implements ToBox {}
