@@ -13,6 +13,9 @@ final class BeatSchedule {
     /** A beat that leaves this much before its turn has used it. */
     private static final Duration EARLY = Duration.ofMillis(20);
 
+    /** Of a period. A box returns to its turn by beating this much sooner each time, so a run of news costs no further beats. */
+    private static final double CATCHING_UP = 0.08;
+
     private final RandomGenerator random;
     private LocalTick turn = LocalTick.LONG_AGO;
     private Duration spreadOver = Duration.ZERO;
@@ -26,12 +29,13 @@ final class BeatSchedule {
             return sent;
         }
         // Phases that fill a short period would fill only the start of a long one.
-        if (period.compareTo(Spans.times(spreadOver, 1.1)) > 0) {
+        boolean stretched = period.compareTo(Spans.times(spreadOver, 1.1)) > 0;
+        if (stretched) {
             turn = sent.plus(Spans.times(period, random.nextDouble()));
         }
         spreadOver = period;
         LocalTick used = sent.plus(EARLY);
         turn = used.plus(period.minusNanos(Math.floorMod(used.since(turn).toNanos(), period.toNanos())));
-        return turn;
+        return stretched ? turn : turn.orLater(sent.plus(Spans.times(period, 1 - CATCHING_UP)));
     }
 }

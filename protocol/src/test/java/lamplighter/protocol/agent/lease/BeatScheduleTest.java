@@ -25,15 +25,19 @@ class BeatScheduleTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1500, 6000})
-    void boxesThatBeatTogetherOnceAreSpreadAgainAtTheirNextTurns(long periodMillis) {
+    void boxesThatBeatTogetherOnceAreSpreadAgain(long periodMillis) {
         var together = new LocalTick(Duration.ofSeconds(100).toNanos());
         int[] inEachTenth = new int[10];
         for (int box = 0; box < 1000; box++) {
             var schedule = new BeatSchedule(random);
             var _ = schedule.turnAfter(new LocalTick(0), PERIOD);
-            long gap = schedule.turnAfter(together, Duration.ofMillis(periodMillis)).since(together).toMillis();
-            assertThat(gap).isBetween(20L, periodMillis + 20);
-            inEachTenth[(int) (10 * (gap - 20) / periodMillis)]++;
+            LocalTick sent = together;
+            for (int beat = 0; beat < 13; beat++) {
+                LocalTick next = schedule.turnAfter(sent, Duration.ofMillis(periodMillis));
+                assertThat(next.since(sent).toMillis()).isBetween(20L, periodMillis + 20);
+                sent = next;
+            }
+            inEachTenth[(int) (10 * sent.since(together).toMillis() / periodMillis % 10)]++;
         }
 
         assertThat(Arrays.stream(inEachTenth)).allMatch(boxes -> boxes < 140);
