@@ -235,7 +235,7 @@ public final class BeatTable {
         RevisionClock clock = follower.revisionClock();
         if (clock.isSteadySince(mark.at(), head.revision() - 1, storeNow, now)) {
             observed.age = requireNonNull(observed.age).wentBack(now);
-        } else if (clock.isSteadySince(mark.at(), head.revision(), storeNow, now)) {
+        } else if (storeNow.since(mark.at()).isNegative() || clock.isSteadySince(mark.at(), head.revision(), storeNow, now)) {
             observed.doubt(mark.at()); // Or the store's clock has stepped back since the mark.
         }
     }

@@ -38,6 +38,11 @@ public final class ScenarioRun {
     private static final Duration LONGEST_STEP = Duration.ofMinutes(5);
     private static final Duration EDGES_SETTLE = Duration.ofSeconds(15);
 
+    /** A larger fleet is started in waves. Its storm of joins would take longer to simulate than any scenario. */
+    private static final int MOST_AT_ONCE = 3000;
+
+    private static final int WAVE = 250;
+
     private final Scenario scenario;
     private final World world;
     private final SimulatedFleet fleet;
@@ -99,8 +104,15 @@ public final class ScenarioRun {
     private void bringUp(ScenarioRecord record) {
         fleet.makeCluster();
         long poweredOn = record.now();
-        fleet.startBoxes();
-        await("every box to join", () -> history.roster().members().size() == scenario.boxes());
+        for (FleetSpec.Pool pool : fleet.spec().pools()) {
+            for (int i = 0; i < pool.boxes(); i++) {
+                fleet.addBox(pool.name(), 1);
+                int started = fleet.boxes().size();
+                if (started == scenario.boxes() || (scenario.boxes() > MOST_AT_ONCE && started % WAVE == 0)) {
+                    await("every box to join", () -> history.roster().members().size() == started);
+                }
+            }
+        }
         record.note(new Note.Step(Note.Step.BOXES_UP, poweredOn, record.now()));
         fleet.runFor(Timings.LONGEST_POLL);
         long importBegan = record.now();
