@@ -1,7 +1,5 @@
 package lamplighter.protocol.agent;
 
-import lamplighter.protocol.state.cluster.Timings;
-
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -28,6 +26,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
@@ -384,10 +383,10 @@ final class Incarnation {
         /** The roster does not show how many others are joining too. */
         @Override
         public Duration retryGap() {
-            return self == null ? timings().beatPeriod(Timings.LONGEST_LEASE, false) : timings().beatRetry();
+            return self == null
+                    ? timings().beatPeriod(Timings.LONGEST_LEASE, false)
+                    : timings().beatRetry();
         }
-
-        
 
         @Override
         public void landed(long sequence) {

@@ -49,7 +49,8 @@ final class BindingLister {
         for (int slot = 0; slot < follower.roster().slots(); slot++) {
             Routes.Entry route = routes.get(slot);
             if (route != null && route.hasHolder()) {
-                byOwner.computeIfAbsent(route.session(), _ -> new TreeMap<>()).put(slot, tags.getOrDefault(Binding.key(slot), ""));
+                byOwner.computeIfAbsent(route.session(), _ -> new TreeMap<>())
+                        .put(slot, tags.getOrDefault(Binding.key(slot), ""));
             }
         }
         byOwner.forEach((owner, own) -> owner.send(new ToBox.Listed(own)));

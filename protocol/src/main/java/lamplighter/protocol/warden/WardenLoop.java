@@ -1,12 +1,11 @@
 package lamplighter.protocol.warden;
 
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import java.time.Duration;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Debouncer;
 import lamplighter.protocol.kernel.Scope;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.cluster.Timings;
@@ -97,7 +96,9 @@ final class WardenLoop {
 
     /** Its working time runs only while it writes, and an agent that waits for its name has no beat to write. */
     private boolean mustProbeWrites() {
-        return !takeover.hasIncarnation() && table.wantsWrites() && context.elapsed(follower.mark().at(), WorkingTime.STEP);
+        return !takeover.hasIncarnation()
+                && table.wantsWrites()
+                && context.elapsed(follower.mark().at(), WorkingTime.STEP);
     }
 
     private void list() {

@@ -19,7 +19,6 @@ final class BeatBackoff implements Backoff {
     private static final Duration LAST_COPY_LEAD = Duration.ofMillis(270);
 
     private static final Duration LEAST_GAP = Duration.ofMillis(180);
-    
 
     private final Context context;
     private final Duration period;
@@ -39,7 +38,8 @@ final class BeatBackoff implements Backoff {
         LocalTick now = context.now();
         Duration stalled = context.bucketHealth().resendAfter();
         Duration gap = Spans.max(retryGap, context.bucketHealth().latency());
-        // Calls fail at random. Backing off further saves no request, and leaves an unlucky box fewer tries than its warden.
+        // Calls fail at random. Backing off further saves no request, and leaves an unlucky box fewer tries than its
+        // warden.
         Duration usual = failure == null
                 ? Backoff.doubling(stalled, times)
                 : context.jitter(Spans.min(gap, Backoff.doubling(LEAST_GAP, times)));
@@ -54,7 +54,7 @@ final class BeatBackoff implements Backoff {
             return failure == null ? Spans.max(stalled, context.jitter(gap)) : usual;
         }
         Duration aimed = left.compareTo(LEAST_GAP.multipliedBy(2)) < 0 ? left : left.dividedBy(2);
-        
+
         return Spans.min(aimed, Spans.min(usual, Spans.max(stalled, period)));
     }
 }

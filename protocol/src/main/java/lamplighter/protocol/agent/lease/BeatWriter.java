@@ -1,7 +1,5 @@
 package lamplighter.protocol.agent.lease;
 
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import java.time.Duration;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -12,6 +10,7 @@ import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.PutResult;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
 import lamplighter.protocol.kernel.calls.Backoff;
 import lamplighter.protocol.kernel.calls.HedgedRetry;
 import lamplighter.protocol.kernel.calls.RetriedReads;
@@ -38,8 +37,6 @@ public final class BeatWriter {
         /** The longest wait after a copy has failed. */
         Duration retryGap();
 
-        
-
         /** The beat of that number is the one stored, and no other that was sent can land. */
         void landed(long sequence);
 
@@ -58,8 +55,6 @@ public final class BeatWriter {
             return sent.plus(Timings.surely(lease));
         }
     }
-
-    
 
     private static final Terms EXPIRED = new Terms(LocalTick.LONG_AGO, Duration.ZERO);
     private static final Duration LEAST_GAP = Duration.ofMillis(100);
@@ -287,7 +282,7 @@ public final class BeatWriter {
         boolean hasNews = landed < firstWithNews;
         acknowledgedSequence = landed;
         sequenceAtLastLanding = sequence;
-        
+
         acknowledged = unsettled.getOrDefault(landed, EXPIRED);
         unsettled.clear();
         strictestUnsettled = null;
@@ -305,6 +300,7 @@ public final class BeatWriter {
     }
 
     private Duration period(LocalTick now) {
-        return body.timings().beatPeriod(acknowledged.lease(), context.bucketHealth().throttling(now));
+        return body.timings()
+                .beatPeriod(acknowledged.lease(), context.bucketHealth().throttling(now));
     }
 }

@@ -1,15 +1,12 @@
 package lamplighter.protocol.agent.slots;
 
-import lamplighter.protocol.kernel.time.LocalTick;
-
-import java.util.LinkedHashSet;
-
-import java.util.SequencedSet;
-
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.roster.Roster;
 

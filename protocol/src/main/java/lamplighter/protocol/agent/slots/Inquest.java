@@ -18,7 +18,6 @@ import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.DeathChain;
 import lamplighter.protocol.state.binding.Suspicion;
-import lamplighter.protocol.state.cluster.Timings;
 import org.jspecify.annotations.Nullable;
 
 /**

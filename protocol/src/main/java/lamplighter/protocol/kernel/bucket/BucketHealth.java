@@ -33,8 +33,6 @@ public final class BucketHealth {
     /** Up to this share of the latest calls, refusals are no brown-out. It takes two in a row to pass it. */
     private static final double STRAY_REFUSALS = 0.4;
 
-    
-
     private double latencyNanos = 50e6;
     private Duration lastLatency = Duration.ZERO;
     /** Of the answers since the last that came in less time than an outage. */
@@ -47,7 +45,7 @@ public final class BucketHealth {
     private LocalTick throttledAt = LocalTick.LONG_AGO;
     private LocalTick writeThrottledAt = LocalTick.LONG_AGO;
     private LocalTick bindingThrottledAt = LocalTick.LONG_AGO;
-    
+
     private LocalTick spellBegan = LocalTick.LONG_AGO;
     private LocalTick spellEnds = LocalTick.LONG_AGO;
     private LocalTick throttlingUntil = LocalTick.LONG_AGO;
@@ -104,10 +102,10 @@ public final class BucketHealth {
         }
         heard(access, now);
         writeThrottledAt = access == Access.WRITE ? now : writeThrottledAt;
-        
+
         if (!borrowing.yieldTo(sent, now)) {
             lastingThrottledShare += LASTING_WEIGHT * (1 - lastingThrottledShare);
-            
+
             throttledShare += WEIGHT_OF_NEWEST * (1 - throttledShare);
             if (throttledShare > STRAY_REFUSALS) {
                 noteThrottling(now);
@@ -145,7 +143,7 @@ public final class BucketHealth {
         if (isAway(now)) {
             returnedAt = now;
         }
-        
+
         waitingSince.remove(access);
         // A call that is still wanted is sent again sooner. One that was abandoned must not be an outage for ever.
         askedAt.forEach((kind, at) -> {
@@ -164,8 +162,6 @@ public final class BucketHealth {
         LocalTick since = waitingSince.get(access);
         return since != null && !now.isBefore(since.plus(OUTAGE));
     }
-
-    
 
     /** About what share of the latest attempts had to be repeated, for whatever reason. */
     public double failingShare(LocalTick now) {
@@ -266,8 +262,6 @@ public final class BucketHealth {
     public LocalTick returnedAt() {
         return returnedAt;
     }
-
-    
 
     /** Why the latest call failed, or null if it was answered. */
     public @Nullable Failure lastFailure() {

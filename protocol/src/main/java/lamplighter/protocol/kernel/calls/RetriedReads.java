@@ -1,9 +1,5 @@
 package lamplighter.protocol.kernel.calls;
 
-import lamplighter.protocol.kernel.time.LocalTick;
-
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
@@ -11,6 +7,8 @@ import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,8 @@
 package lamplighter.protocol.state.cluster;
 
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import java.time.Duration;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
 import lamplighter.protocol.kernel.time.Spans;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every period that the 45 s and 60 s promises depend on, for a fleet of this size under these settings.
@@ -61,7 +59,6 @@ public record Timings(Settings settings, int boxes) {
     private static final double BUDGET_SHARE_OF_CLOSE_POLLS = 0.15;
     private static final double BUDGET_SHARE_OF_INSISTENCE = 0.6;
     private static final Duration LEAST_INSISTENCE = Duration.ofMillis(250);
-    
 
     private static final double USABLE_BUDGET = 0.88;
     private static final double USABLE_IN_A_BROWN_OUT = 0.31;
@@ -106,7 +103,9 @@ public record Timings(Settings settings, int boxes) {
 
     /** How often a box beats that states this lease. */
     public Duration beatPeriod(Duration lease, boolean throttling) {
-        return Spans.max(Spans.min(affordablePeriod(), lease.minus(slack())), Spans.times(lease, throttling ? THROTTLED_BEAT_PERIOD : 1 / BEATS_PER_LEASE));
+        return Spans.max(
+                Spans.min(affordablePeriod(), lease.minus(slack())),
+                Spans.times(lease, throttling ? THROTTLED_BEAT_PERIOD : 1 / BEATS_PER_LEASE));
     }
 
     /** The part of a span, granted on one node's clock, that another may rely on by its own. */
@@ -173,9 +172,8 @@ public record Timings(Settings settings, int boxes) {
 
     /** The requests a second left for moves, once beats and polls have had theirs. */
     public double spareRate() {
-        double quiet = boxes
-                * (1e9 / beatPeriod().toNanos()
-                        + 1e9 / rosterPoll().toNanos());
+        double quiet =
+                boxes * (1e9 / beatPeriod().toNanos() + 1e9 / rosterPoll().toNanos());
         return Math.max(0.1 * settings.budget(), USABLE_BUDGET * settings.budget() - quiet);
     }
 

@@ -1,14 +1,12 @@
 package lamplighter.protocol.state.link;
 
-import java.util.Objects;
-
-import java.util.Map;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.RosterUpdate;
 import lamplighter.protocol.state.roster.Signed;

@@ -6,15 +6,12 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.state.cluster.Timings;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps to one read at a time, and runs each task after a read that began no earlier than the task was given. */
 final class ReadQueue {
 
     private static final int MOST_HOPEFUL = 64;
-
-    
 
     private final Context context;
     private final Runnable read;
@@ -65,7 +62,7 @@ final class ReadQueue {
     }
 
     void finished() {
-        
+
         readingSince = null;
         List<Runnable> tasks = afterThis;
         afterThis = new ArrayList<>();
@@ -74,8 +71,6 @@ final class ReadQueue {
             readUnlessReading();
         }
     }
-
-    
 
     private void begin() {
         readingSince = context.now();

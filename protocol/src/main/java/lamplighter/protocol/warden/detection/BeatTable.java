@@ -1,7 +1,5 @@
 package lamplighter.protocol.warden.detection;
 
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -12,12 +10,12 @@ import java.util.Map;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.BoxState;
-import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.cluster.WitnessTerm;
 import lamplighter.protocol.state.roster.Departure;
@@ -41,7 +39,7 @@ public final class BeatTable {
     private final RosterFollower follower;
     private final Map<String, ObservedBeat> beats = new LinkedHashMap<>();
     private final Map<String, Member> members = new HashMap<>();
-    
+
     private long indexedEpoch;
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
@@ -56,12 +54,11 @@ public final class BeatTable {
     public BeatTable(Context context, RosterFollower follower) {
         this.context = context;
         this.follower = follower;
-        
     }
 
     /** Takes up the last read of the roster, with the watches in its progress mark. */
     public void rosterRead() {
-        
+
         ProgressMark.Seen seen = follower.mark();
         if (seen.at().equals(markSeenAt)) {
             return;
@@ -235,12 +232,11 @@ public final class BeatTable {
         RevisionClock clock = follower.revisionClock();
         if (clock.isSteadySince(mark.at(), head.revision() - 1, storeNow, now)) {
             observed.age = requireNonNull(observed.age).wentBack(now);
-        } else if (storeNow.since(mark.at()).isNegative() || clock.isSteadySince(mark.at(), head.revision(), storeNow, now)) {
+        } else if (storeNow.since(mark.at()).isNegative()
+                || clock.isSteadySince(mark.at(), head.revision(), storeNow, now)) {
             observed.doubt(mark.at()); // Or the store's clock has stepped back since the mark.
         }
     }
-
-    
 
     void saw(ObservedBeat observed, ETag tag, StoreTime stamped, long size, StoreTime storeNow) {
         LocalTick now = context.now();
@@ -263,7 +259,6 @@ public final class BeatTable {
     void pageListed() {
         BucketHealth health = context.bucketHealth();
         usualLease = follower.roster().timings().lease(health.latency(), health.throttling(context.now()));
-        
     }
 
     /** @param began when a listing began that has now ended; what it did not show, and nothing since, is absent */

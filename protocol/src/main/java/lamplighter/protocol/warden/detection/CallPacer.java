@@ -1,9 +1,8 @@
 package lamplighter.protocol.warden.detection;
 
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import java.time.Duration;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 

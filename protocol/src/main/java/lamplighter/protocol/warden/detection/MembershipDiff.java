@@ -1,9 +1,5 @@
 package lamplighter.protocol.warden.detection;
 
-import lamplighter.protocol.kernel.time.LocalTick;
-
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -11,6 +7,8 @@ import java.util.ArrayList;
 import java.util.TreeMap;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Timings;
@@ -117,7 +115,10 @@ public final class MembershipDiff {
         BucketHealth health = context.bucketHealth();
         boolean deaf = beat.sequence() > 1
                 && table.isOnTime(observed)
-                && health.rosterReads().between(observed.signalSince, observed.renewedAt).compareTo(HEARD_WITHIN) >= 0
+                && health.rosterReads()
+                                .between(observed.signalSince, observed.renewedAt)
+                                .compareTo(HEARD_WITHIN)
+                        >= 0
                 && !health.throttling(context.now());
         return deaf ? BoxState.UNWELL : member.state();
     }

@@ -1,8 +1,7 @@
 package lamplighter.protocol.warden.detection;
 
-import lamplighter.protocol.kernel.bucket.WorkingTime;
-
 import java.time.Duration;
+import lamplighter.protocol.kernel.bucket.WorkingTime;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.cluster.Timings;

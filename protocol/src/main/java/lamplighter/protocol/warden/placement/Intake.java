@@ -8,7 +8,6 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.SlotLoad;
-import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Roster;
 
 /**

@@ -4,18 +4,12 @@ import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.READ;
 import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
-import lamplighter.simulator.fleet.BoxMachine;
-import lamplighter.simulator.fleet.HostCommand;
-import lamplighter.simulator.fleet.Machine;
-import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bucket comes back to a backlog, to few survivors, or only in part. */
 class ReturnFromOutageTest extends Incident {
@@ -33,7 +27,8 @@ class ReturnFromOutageTest extends Incident {
         assertThat(serves(owner())).isEqualTo(riding);
         assertThat(get()).isInstanceOf(Answer.Served.class);
         runFor(30);
-        assertThat(count(Event.SEALED) + count(Event.SEALED_BY_WITNESS) + count(Event.DIED)).isZero();
+        assertThat(count(Event.SEALED) + count(Event.SEALED_BY_WITNESS) + count(Event.DIED))
+                .isZero();
         assertThat(count(Event.CLAIMED)).isEqualTo(claims);
     }
 }
