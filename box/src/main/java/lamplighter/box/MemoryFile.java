@@ -1,5 +1,7 @@
 package lamplighter.box;
 
+import lamplighter.protocol.state.move.BucketMove;
+
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -23,14 +25,16 @@ final class MemoryFile implements Memory {
     private static final System.Logger LOG = System.getLogger(MemoryFile.class.getName());
     private static final int FLUSH_SECONDS = 2;
 
-    private record Stored(String bucket, Seen seen) {
-        Stored {
-            requireNonNull(bucket);
-            requireNonNull(seen);
-        }
+    /** @param movedTo where the box has followed the cluster to. It may be started again with either address. */
+ private record Stored(String bucket, @Nullable String movedTo, Seen seen) { Stored { requireNonNull(bucket); requireNonNull(seen); }
+
+ boolean isOf(String address) {
+   return address.equals(bucket) || address.equals(movedTo);
+ }
     }
 
     private final String bucket;
+ private volatile @Nullable String movedTo;
     private final Optional<Stored> last;
 
     private final Path file;
@@ -49,14 +53,17 @@ final class MemoryFile implements Memory {
         last = read();
     }
 
-    @Override
-    public Optional<Seen> recall() {
-        return last.filter(stored -> stored.bucket().equals(bucket)).map(Stored::seen);
+    void follow(BucketMove move) {
+ movedTo = move.to().bucket() + " at " + move.to().endpoint();
+ }
+
+ @Override public Optional<Seen> recall() {
+        return last.filter(stored -> stored.isOf(bucket)).map(Stored::seen);
     }
 
     @Override
     public Optional<Seen> recallElsewhere() {
-        return last.filter(stored -> !stored.bucket().equals(bucket)).map(Stored::seen);
+        return last.filter(stored -> !stored.isOf(bucket)).map(Stored::seen);
     }
 
     private Optional<Stored> read() {
@@ -89,7 +96,7 @@ final class MemoryFile implements Memory {
     }
 
     private void write() {
-        byte[] body = Json.encode(new Stored(bucket, requireNonNull(unwritten.getAndSet(null))));
+        byte[] body = Json.encode(new Stored(bucket, movedTo, requireNonNull(unwritten.getAndSet(null))));
         try {
             DurableFiles.replace(file, body);
             failing = false;

@@ -1,5 +1,7 @@
 package lamplighter.protocol.operator;
 
+import lamplighter.protocol.kernel.bucket.GetResult;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -186,9 +188,12 @@ public final class Slots {
 
     /** Completes with its tag, if the object is now that one. */
     private CompletableFuture<Optional<ETag>> create(Binding blank, ETag placeholder) {
-        return Futures.write(session.context(), blank.replacing(placeholder))
-                .thenApply(outcome -> outcome instanceof ConditionalWrite.Landed landed
-                        ? Optional.of(landed.tag())
-                        : Optional.empty());
+        return Futures.write(session.context(), blank.replacing(placeholder)).thenCompose(outcome -> switch (outcome) {
+ case ConditionalWrite.Landed landed -> completedFuture(Optional.of(landed.tag()));
+ // A move to another bucket gives the placeholder a new tag.
+ case ConditionalWrite.Lost(GetResult.Found current, _) when current != null && Binding.decode(blank.slot(), current.body()).isEmpty() ->
+    session.roster().thenCompose(roster -> blank.slot() < roster.slots() ? completedFuture(Optional.<ETag>empty()) : create(blank, current.tag()));
+ case ConditionalWrite.Lost _ -> completedFuture(Optional.empty());
+ });
     }
 }

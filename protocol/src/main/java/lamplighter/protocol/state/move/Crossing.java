@@ -97,7 +97,7 @@ public final class Crossing implements Bucket {
         Runnable answer = () -> ifUnderWay(
                 reply::accept,
                 () -> reply.accept(
-                        old instanceof GetResult.Found found ? show(key, found, known, missing.now()) : missing),
+                        old instanceof GetResult.Found found ? show(found, known, missing.now()) : missing),
                 () -> target.get(key, known, reply));
         switch (old) {
             case Failure failure -> reply.accept(failure);
@@ -114,18 +114,18 @@ public final class Crossing implements Bucket {
                         reply.accept(again);
                     }
                 });
-            case GetResult.Found found -> reply.accept(show(key, found, known, missing.now()));
+            case GetResult.Found found -> reply.accept(show(found, known, missing.now()));
             case GetResult.Missing _, GetResult.Unchanged _ -> answer.run();
         }
     }
 
-    /** The cluster object keeps its stamp, by which a bucket is told from a copy. */
-    private GetResult show(String key, GetResult.Found found, @Nullable ETag known, StoreTime now) {
+    
+    private GetResult show( GetResult.Found found, @Nullable ETag known, StoreTime now) {
         Frozen version = Frozen.versionIn(found);
-        StoreTime stamp = key.equals(Cluster.KEY) ? version.stamp() : move.translate(version.stamp());
+        
         return version.knownAs().equals(known)
                 ? new GetResult.Unchanged(now)
-                : new GetResult.Found(version.body(), version.knownAs(), stamp, now);
+                : new GetResult.Found(version.body(), version.knownAs(), move.translate(version.stamp()), now);
     }
 
     @Override

@@ -131,7 +131,7 @@ public final class Whereabouts {
                 world.counters().add(Seen.CREATED_IN_A_BUCKET_THAT_WAS_LEFT, isMoving() ? 0 : 1);
             }
         }
-        if (after != null && Vacancies.isOne(key, after.body().length)) {
+        if (known != null && after != null && Vacancies.isOne(key, after.body().length)) {
             return;
         }
         latest.compute(key, (_, _) -> next);
@@ -142,7 +142,7 @@ public final class Whereabouts {
 
     private void begin(BucketMove move) {
         ObjectTable source = table(bucket);
-        source.keysUnder("").forEach(key -> latest.put(key, requireNonNull(source.stored(key))));
+        source.keysUnder("").forEach(key -> latest.compute(key, (_, _) -> source.stored(key)));
         writtenInSource.clear();
         hasMoved = true;
         bucket = move.to().bucket();
@@ -160,9 +160,9 @@ public final class Whereabouts {
                 .max()
                 .orElse(0);
         for (String key : source.keysUnder("")) {
-            Optional<Frozen> frozen =
-                    Frozen.decode(requireNonNull(source.stored(key)).body());
-            if (key.equals(Cluster.KEY)
+            Optional<StoredObject> left = Optional.ofNullable(source.stored(key));
+ Optional<Frozen> frozen = left.map(StoredObject::body).flatMap(Frozen::decode);
+ if (left.isEmpty() || key.equals(Cluster.KEY)
                     || key.startsWith(BucketMove.KEY)
                     || (frozen.isPresent() && target.stored(key) != null)) {
                 continue;

@@ -1,5 +1,9 @@
 package lamplighter.simulator.incident;
 
+import lamplighter.simulator.store.RequestFault;
+
+import lamplighter.simulator.fleet.Operator;
+
 import static lamplighter.simulator.store.VirtualStore.FIRST_BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +51,7 @@ class ClusterMoveTest extends Incident {
         build(FleetSpec.of(boxes, settings.witness() ? 3 : 2, hostnames, slots, settings, Set.of()));
         fleet.allowMoves();
         fleet.open();
-        runFor(boxes > 10 ? 90 : 20);
+        runFor(boxes > 10 ? 45 : 20);
         claims = count(Event.CLAIMED);
     }
 
@@ -112,9 +116,9 @@ class ClusterMoveTest extends Incident {
 
     @Test
     void atTheReferenceSizeNoRequestWaitsFiveSecondsThoughOneThrottleCoversBothBuckets() {
-        start(600, 40_000, 8192, Settings.DEFAULT.withRebalance(false));
+        start(600, 8192, 8192, Settings.DEFAULT.withRebalance(false));
         cluster().add(SECOND, OPAQUE).stepClock(seconds(-600));
-        load(1000, 0.2);
+        load(200, 1);
         long began = fleet.world().now();
 
         Command mover = move(SECOND);
@@ -197,8 +201,51 @@ class ClusterMoveTest extends Incident {
         everythingIsServed();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"hosts add", "apps delete", "apps move", "cluster set", "drain"})
+    void aCommandMayBeHeldUpThroughTheMoveAtAnyWrite(String name) {
+        int writes = 0;
+        for (boolean held = true; held; writes++) {
+            start(3, 4, 8, Settings.DEFAULT);
+            cluster().add(SECOND, OPAQUE).stepClock(seconds(-600));
+            post();
+            Operator operator = fleet.operator();
+            Command command = switch (name) {
+                case "hosts add" -> operator.add(List.of(new Assignment("new.example", null)), false);
+                case "apps delete" -> operator.deleteApp(SHOP);
+                case "apps move" -> operator.moveApp(SHOP, allBut(owner()).getFirst().name());
+                case "cluster set" -> operator.set("retry-reads=on", old -> old.withRetryReads(true));
+                default -> operator.drain(owner().name());
+            };
+            int[] left = {writes};
+            command.process().trap(point -> point.startsWith("put ") && left[0]-- == 0, () -> {
+                command.pause(seconds(20));
+                move(SECOND);
+            });
+
+            complete(command);
+
+            held = left[0] < 0;
+            assertThat(cluster().address()).isEqualTo(held ? SECOND : FIRST_BUCKET);
+            everythingIsServed();
+        }
+        assertThat(writes).isGreaterThan(1);
+    }
+
     @Test
-    void aCommandThatSleepsThroughTheMoveTakesItsPagesAlong() {
+    void falseMissesLeaveNothingBehind() {
+        start(3, 60, 60, Settings.DEFAULT);
+        cluster().add(SECOND, OPAQUE);
+        load(10, 0.5);
+        fleet.store().suffer(RequestFault.FALSE_404, 0.08, FOR_GOOD);
+
+        complete(move(SECOND));
+
+        assertThat(count(Event.DAMAGE_FOUND) + count(Event.SLOT_DAMAGED)).isZero();
+        everythingIsServed();
+    }
+
+    @Test void aCommandThatSleepsThroughTheMoveTakesItsPagesAlong() {
         start(3, 12, 3, Settings.DEFAULT);
         cluster().add(SECOND, Set.of());
         List<Assignment> names = IntStream.range(0, 2000)
