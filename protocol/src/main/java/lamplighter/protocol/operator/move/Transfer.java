@@ -1,13 +1,11 @@
 package lamplighter.protocol.operator.move;
 
-import java.util.stream.Stream;
-
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.ListResult;
@@ -47,14 +45,14 @@ public final class Transfer {
     private static final double SLOWEST = 0.125;
 
     private static final Duration POLL = Duration.ofMillis(500);
- private static final Duration LONGEST_WAIT = Duration.ofMinutes(3);
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(3);
 
     private final Context source;
     private final Context target;
     private final Crossing crossing;
     private final Roster roster;
     private final Progress progress;
-    
+
     private long carried;
     private boolean foundUnfrozen;
     private boolean over;
@@ -92,26 +90,39 @@ public final class Transfer {
     private CompletableFuture<Void> awaitMembers(LocalTick began) {
         Set<String> beats =
                 roster.members().stream().map(member -> Beat.key(member.box())).collect(Collectors.toSet());
-        return Futures.until(source, POLL, () -> Futures.list(target, Beat.PREFIX).thenCompose(there -> Futures.list(source, Beat.PREFIX).thenApply(here -> {
- long awaited = remaining(there, here)
-     .filter(beat -> beats.contains(beat.key()) && !Beat.signalsSeal(Beat.signalOfSize(beat.size())))
-     .count();
- progress.update("Waiting for the boxes", beats.size() - awaited, beats.size());
- return awaited == 0 || over || !(showsLife(there) || showsLife(here)) || source.elapsed(began, LONGEST_WAIT);
- })));
- }
+        return Futures.until(
+                source,
+                POLL,
+                () -> Futures.list(target, Beat.PREFIX)
+                        .thenCompose(there -> Futures.list(source, Beat.PREFIX).thenApply(here -> {
+                            long awaited = remaining(there, here)
+                                    .filter(beat -> beats.contains(beat.key())
+                                            && !Beat.signalsSeal(Beat.signalOfSize(beat.size())))
+                                    .count();
+                            progress.update("Waiting for the boxes", beats.size() - awaited, beats.size());
+                            return awaited == 0
+                                    || over
+                                    || !(showsLife(there) || showsLife(here))
+                                    || source.elapsed(began, LONGEST_WAIT);
+                        })));
+    }
 
- /** A fleet that is off seals nobody. */
- private static boolean showsLife(ListResult.Page beats) {
-   return beats.entries().stream().anyMatch(beat -> beats.now().since(beat.modified()).abs().compareTo(Deadlines.KNOWN) < 0);
- }
+    /** A fleet that is off seals nobody. */
+    private static boolean showsLife(ListResult.Page beats) {
+        return beats.entries().stream()
+                .anyMatch(beat -> beats.now().since(beat.modified()).abs().compareTo(Deadlines.KNOWN) < 0);
+    }
 
     /** Completes with whether all that it listed had been frozen before. */
     private CompletableFuture<Boolean> pass() {
         foundUnfrozen = false;
         Duration turn = Spans.ofSeconds(
                 AT_ONCE * REQUESTS_PER_KEY / (SHARE * roster.timings().spareRate()));
-        return Futures.list(target, "").thenCompose(there -> Futures.list(source, "").thenApply(here -> remaining(there, here).map(ListResult.Entry::key).toList()))
+        return Futures.list(target, "")
+                .thenCompose(there -> Futures.list(source, "")
+                        .thenApply(here -> remaining(there, here)
+                                .map(ListResult.Entry::key)
+                                .toList()))
                 .thenCompose(keys -> Session.each(
                         keys,
                         AT_ONCE,
@@ -129,10 +140,13 @@ public final class Transfer {
     }
 
     /** @param there listed first, so that whatever it has was frozen before the listing of the source began */
- private static Stream<ListResult.Entry> remaining(ListResult.Page there, ListResult.Page here) {
-   Set<String> done = there.entries().stream().map(ListResult.Entry::key).collect(Collectors.toSet());
-   return here.entries().stream().filter(entry -> takes(entry.key()) && !done.contains(entry.key()) && !Vacancies.isOne(entry.key(), entry.size()));
- }
+    private static Stream<ListResult.Entry> remaining(ListResult.Page there, ListResult.Page here) {
+        Set<String> done = there.entries().stream().map(ListResult.Entry::key).collect(Collectors.toSet());
+        return here.entries().stream()
+                .filter(entry -> takes(entry.key())
+                        && !done.contains(entry.key())
+                        && !Vacancies.isOne(entry.key(), entry.size()));
+    }
 
     private CompletableFuture<Void> carry(String key) {
         return Futures.<Boolean>retried(

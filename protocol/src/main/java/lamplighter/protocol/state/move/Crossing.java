@@ -96,8 +96,7 @@ public final class Crossing implements Bucket {
             String key, @Nullable ETag known, GetResult old, GetResult.Missing missing, Consumer<GetResult> reply) {
         Runnable answer = () -> ifUnderWay(
                 reply::accept,
-                () -> reply.accept(
-                        old instanceof GetResult.Found found ? show(found, known, missing.now()) : missing),
+                () -> reply.accept(old instanceof GetResult.Found found ? show(found, known, missing.now()) : missing),
                 () -> target.get(key, known, reply));
         switch (old) {
             case Failure failure -> reply.accept(failure);
@@ -119,10 +118,9 @@ public final class Crossing implements Bucket {
         }
     }
 
-    
-    private GetResult show( GetResult.Found found, @Nullable ETag known, StoreTime now) {
+    private GetResult show(GetResult.Found found, @Nullable ETag known, StoreTime now) {
         Frozen version = Frozen.versionIn(found);
-        
+
         return version.knownAs().equals(known)
                 ? new GetResult.Unchanged(now)
                 : new GetResult.Found(version.body(), version.knownAs(), move.translate(version.stamp()), now);

@@ -1,7 +1,5 @@
 package lamplighter.protocol.state.move;
 
-import lamplighter.protocol.state.cluster.Cluster;
-
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +19,7 @@ import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.ClusterBucket;
 import lamplighter.protocol.state.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +80,18 @@ public final class MovingBucket implements Bucket {
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
         if (route != null && !over && key.equals(Cluster.KEY)) {
- // A bucket is told from a copy by this object's stamp, which the target vouches for only once the move is over.
- Route taken = route;
- taken.crossing().ifUnderWay(reply::accept, () -> source.get(key, known, reply), () -> {
-   end(taken);
-   get(key, known, reply);
- });
- return;
- } else if (route != null) { onward(route, reply::accept, bucket -> bucket.get(key, known, reply)); return; }
+            // A bucket is told from a copy by this object's stamp, which the target vouches for only once the move is
+            // over.
+            Route taken = route;
+            taken.crossing().ifUnderWay(reply::accept, () -> source.get(key, known, reply), () -> {
+                end(taken);
+                get(key, known, reply);
+            });
+            return;
+        } else if (route != null) {
+            onward(route, reply::accept, bucket -> bucket.get(key, known, reply));
+            return;
+        }
         long earlier = creates;
         source.get(key, known, result -> {
             Runnable again = () -> get(key, known, reply);

@@ -42,43 +42,44 @@ public record Vacancies(Context target) implements Bucket {
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
- String key = write.key();
- if (write.replaces() != null || !key.startsWith(Binding.PREFIX)) {
-   target.bucket().put(write, reply);
-   return;
- }
- target.bucket().put(new Write(key, null, target.uniqueId().getBytes(US_ASCII), OptionalLong.of(0)), result -> {
-   switch (result) {
-     case Failure failure -> reply.accept(failure);
-     case PutResult.Applied applied -> fill(applied.tag(), write, reply);
-     case PutResult.Refused _ -> ifVacant(key, reply, vacancy -> fill(vacancy, write, reply));
-   }
- });
- }
+        String key = write.key();
+        if (write.replaces() != null || !key.startsWith(Binding.PREFIX)) {
+            target.bucket().put(write, reply);
+            return;
+        }
+        target.bucket().put(new Write(key, null, target.uniqueId().getBytes(US_ASCII), OptionalLong.of(0)), result -> {
+            switch (result) {
+                case Failure failure -> reply.accept(failure);
+                case PutResult.Applied applied -> fill(applied.tag(), write, reply);
+                case PutResult.Refused _ -> ifVacant(key, reply, vacancy -> fill(vacancy, write, reply));
+            }
+        });
+    }
 
- private void fill(ETag vacancy, Write write, Consumer<PutResult> reply) {
-   target.bucket().put(new Write(write.key(), vacancy, write.body(), write.generation()), result -> {
-     if (result instanceof PutResult.Refused) {
-       ifVacant(write.key(), reply, _ -> reply.accept(Crossing.RACED));
-     } else {
-       reply.accept(result);
-     }
-   });
- }
+    private void fill(ETag vacancy, Write write, Consumer<PutResult> reply) {
+        target.bucket().put(new Write(write.key(), vacancy, write.body(), write.generation()), result -> {
+            if (result instanceof PutResult.Refused) {
+                ifVacant(write.key(), reply, _ -> reply.accept(Crossing.RACED));
+            } else {
+                reply.accept(result);
+            }
+        });
+    }
 
- /** The refusal of a create says that the key is taken, so it must not rest on a false 404. */
- private void ifVacant(String key, Consumer<PutResult> reply, Consumer<ETag> vacant) {
-   target.bucket().get(key, null, there -> {
-     switch (there) {
-       case Failure failure -> reply.accept(failure);
-       case GetResult.Found found when isOne(key, found.body().length) -> vacant.accept(found.tag());
-       case GetResult.Found _ -> reply.accept(new PutResult.Refused());
-       case GetResult.Missing _, GetResult.Unchanged _ -> reply.accept(Crossing.RACED);
-     }
-   });
- }
+    /** The refusal of a create says that the key is taken, so it must not rest on a false 404. */
+    private void ifVacant(String key, Consumer<PutResult> reply, Consumer<ETag> vacant) {
+        target.bucket().get(key, null, there -> {
+            switch (there) {
+                case Failure failure -> reply.accept(failure);
+                case GetResult.Found found when isOne(key, found.body().length) -> vacant.accept(found.tag());
+                case GetResult.Found _ -> reply.accept(new PutResult.Refused());
+                case GetResult.Missing _, GetResult.Unchanged _ -> reply.accept(Crossing.RACED);
+            }
+        });
+    }
 
- @Override public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+    @Override
+    public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
         target.bucket()
                 .list(
                         prefix,
