@@ -230,8 +230,8 @@ final class BoxOptions {
         var pages = new PageFiles(data.resolve("pages"), PageFiles.USUAL_BYTES);
         var agent = new Agent(settings(), identity, traffic, guard, kind, remembered, pages);
         var _ = agent.acting.thenRun(pages::clear);
-        agent.onMove(remembered::follow);
- agent.serveAdmin(server);
+        agent.node.onMove(remembered::follow);
+        agent.serveAdmin(server);
         healthCommand()
                 .map(program -> new HealthCheck(
                         program, apps.environment(name, pool), healthInterval, traffic, agent::setHealthy))

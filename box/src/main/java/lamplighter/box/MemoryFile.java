@@ -1,7 +1,5 @@
 package lamplighter.box;
 
-import lamplighter.protocol.state.move.BucketMove;
-
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,6 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import lamplighter.node.DurableFiles;
 import lamplighter.protocol.agent.Memory;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.move.BucketMove;
 import org.jspecify.annotations.Nullable;
 
 /** A box's {@link Memory}, in its data folder. A thread of its own writes the latest, so a bad disk stops nothing else. */
@@ -26,15 +25,19 @@ final class MemoryFile implements Memory {
     private static final int FLUSH_SECONDS = 2;
 
     /** @param movedTo where the box has followed the cluster to. It may be started again with either address. */
- private record Stored(String bucket, @Nullable String movedTo, Seen seen) { Stored { requireNonNull(bucket); requireNonNull(seen); }
+    private record Stored(String bucket, @Nullable String movedTo, Seen seen) {
+        Stored {
+            requireNonNull(bucket);
+            requireNonNull(seen);
+        }
 
- boolean isOf(String address) {
-   return address.equals(bucket) || address.equals(movedTo);
- }
+        boolean isOf(String address) {
+            return address.equals(bucket) || address.equals(movedTo);
+        }
     }
 
     private final String bucket;
- private volatile @Nullable String movedTo;
+    private volatile @Nullable String movedTo;
     private final Optional<Stored> last;
 
     private final Path file;
@@ -54,10 +57,11 @@ final class MemoryFile implements Memory {
     }
 
     void follow(BucketMove move) {
- movedTo = move.to().bucket() + " at " + move.to().endpoint();
- }
+        movedTo = move.to().bucket() + " at " + move.to().endpoint();
+    }
 
- @Override public Optional<Seen> recall() {
+    @Override
+    public Optional<Seen> recall() {
         return last.filter(stored -> stored.isOf(bucket)).map(Stored::seen);
     }
 

@@ -1,7 +1,6 @@
 package lamplighter.protocol.operator;
 
-import lamplighter.protocol.kernel.bucket.GetResult;
-
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -189,11 +188,16 @@ public final class Slots {
     /** Completes with its tag, if the object is now that one. */
     private CompletableFuture<Optional<ETag>> create(Binding blank, ETag placeholder) {
         return Futures.write(session.context(), blank.replacing(placeholder)).thenCompose(outcome -> switch (outcome) {
- case ConditionalWrite.Landed landed -> completedFuture(Optional.of(landed.tag()));
- // A move to another bucket gives the placeholder a new tag.
- case ConditionalWrite.Lost(GetResult.Found current, _) when current != null && Binding.decode(blank.slot(), current.body()).isEmpty() ->
-    session.roster().thenCompose(roster -> blank.slot() < roster.slots() ? completedFuture(Optional.<ETag>empty()) : create(blank, current.tag()));
- case ConditionalWrite.Lost _ -> completedFuture(Optional.empty());
- });
+            case ConditionalWrite.Landed landed -> completedFuture(Optional.of(landed.tag()));
+            // A move to another bucket gives the placeholder a new tag.
+            case ConditionalWrite.Lost lost
+            when lost.current() != null
+                    && Binding.decode(blank.slot(), lost.current().body()).isEmpty() ->
+                session.roster()
+                        .thenCompose(roster -> blank.slot() < roster.slots()
+                                ? completedFuture(Optional.<ETag>empty())
+                                : create(blank, requireNonNull(lost.current()).tag()));
+            case ConditionalWrite.Lost _ -> completedFuture(Optional.empty());
+        });
     }
 }

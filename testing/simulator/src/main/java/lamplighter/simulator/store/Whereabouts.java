@@ -13,11 +13,11 @@ import java.util.TreeMap;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.operator.move.Transfer;
 import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.Checksum;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.Frozen;
-import lamplighter.protocol.state.move.Vacancies;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
@@ -131,8 +131,12 @@ public final class Whereabouts {
                 world.counters().add(Seen.CREATED_IN_A_BUCKET_THAT_WAS_LEFT, isMoving() ? 0 : 1);
             }
         }
-        if (known != null && after != null && Vacancies.isOne(key, after.body().length)) {
-            return;
+        if (known != null
+                && next != null
+                && key.startsWith(Binding.PREFIX)
+                && !Checksum.holds(next.body())
+                && !isOverABinding(before)) {
+            return; // The copy of a key begins with a vacancy, and may be that of a placeholder.
         }
         latest.compute(key, (_, _) -> next);
         if (!isSame(known, next)) {
@@ -161,8 +165,9 @@ public final class Whereabouts {
                 .orElse(0);
         for (String key : source.keysUnder("")) {
             Optional<StoredObject> left = Optional.ofNullable(source.stored(key));
- Optional<Frozen> frozen = left.map(StoredObject::body).flatMap(Frozen::decode);
- if (left.isEmpty() || key.equals(Cluster.KEY)
+            Optional<Frozen> frozen = left.map(StoredObject::body).flatMap(Frozen::decode);
+            if (left.isEmpty()
+                    || key.equals(Cluster.KEY)
                     || key.startsWith(BucketMove.KEY)
                     || (frozen.isPresent() && target.stored(key) != null)) {
                 continue;
@@ -174,6 +179,10 @@ public final class Whereabouts {
         }
         settledBucket = bucket;
         world.counters().add(Seen.MOVE_OVER);
+    }
+
+    private static boolean isOverABinding(@Nullable StoredObject before) {
+        return before != null && Checksum.holds(before.body());
     }
 
     private static boolean mayNameOthers(String key) {

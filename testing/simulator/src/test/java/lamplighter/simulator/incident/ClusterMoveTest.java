@@ -1,9 +1,5 @@
 package lamplighter.simulator.incident;
 
-import lamplighter.simulator.store.RequestFault;
-
-import lamplighter.simulator.fleet.Operator;
-
 import static lamplighter.simulator.store.VirtualStore.FIRST_BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,9 +22,11 @@ import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.fleet.Operator;
 import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.store.ObjectTable;
+import lamplighter.simulator.store.RequestFault;
 import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.StoredObject;
 import lamplighter.simulator.store.Whereabouts;
@@ -213,7 +211,8 @@ class ClusterMoveTest extends Incident {
             Command command = switch (name) {
                 case "hosts add" -> operator.add(List.of(new Assignment("new.example", null)), false);
                 case "apps delete" -> operator.deleteApp(SHOP);
-                case "apps move" -> operator.moveApp(SHOP, allBut(owner()).getFirst().name());
+                case "apps move" ->
+                    operator.moveApp(SHOP, allBut(owner()).getFirst().name());
                 case "cluster set" -> operator.set("retry-reads=on", old -> old.withRetryReads(true));
                 default -> operator.drain(owner().name());
             };
@@ -245,7 +244,8 @@ class ClusterMoveTest extends Incident {
         everythingIsServed();
     }
 
-    @Test void aCommandThatSleepsThroughTheMoveTakesItsPagesAlong() {
+    @Test
+    void aCommandThatSleepsThroughTheMoveTakesItsPagesAlong() {
         start(3, 12, 3, Settings.DEFAULT);
         cluster().add(SECOND, Set.of());
         List<Assignment> names = IntStream.range(0, 2000)
