@@ -122,12 +122,12 @@ class CommandsIT {
     @Test
     void moreSlotsThanTheBudgetCanRebindAreRefused() {
         try (var cluster = Cluster.start(dir)) {
-            assertThat(cluster.run("cluster", "set", "slots=32768").err()).doesNotContain("Warning");
+            assertThat(cluster.run("cluster", "set", "slots=12000").err()).doesNotContain("Warning");
 
-            assertRefused(cluster.run("cluster", "set", "slots=65536"), 1, "needs budget=");
+            assertRefused(cluster.run("cluster", "set", "slots=16384"), 1, "needs budget=");
 
-            assertThat(cluster.run("cluster", "show").out()).contains("32768");
-            assertThat(cluster.run("cluster", "set", "slots=65536", "budget=6000")
+            assertThat(cluster.run("cluster", "show").out()).contains("12000");
+            assertThat(cluster.run("cluster", "set", "slots=16384", "budget=6000")
                             .exit())
                     .isZero();
         }
@@ -147,7 +147,7 @@ class CommandsIT {
             String before = cluster.ok("cluster", "show");
 
             assertRefused(
-                    cluster.run("cluster", "set", "slots=65536", "budget=6000", "ride-out=on", "witness=off"),
+                    cluster.run("cluster", "set", "slots=16384", "budget=6000", "ride-out=on", "witness=off"),
                     1,
                     "ride-out=on needs witness=on");
 

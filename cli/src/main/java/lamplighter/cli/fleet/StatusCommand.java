@@ -64,6 +64,13 @@ public final class StatusCommand extends ReportingCommand {
                 .forEach(gone -> summary.row(
                         "Left",
                         "%s at %s: %s".formatted(gone.box(), Words.moment(gone.at(), status.now()), gone.cause())));
+        status.overBudget().ifPresent(why -> summary.row("BUDGET", "the fleet has outgrown it: " + why));
+        if (!status.stuckBoxes().isEmpty()) {
+            summary.row(
+                    "STUCK",
+                    Words.some(status.stuckBoxes(), FAILING_SHOWN)
+                            + " can write beats, and no bindings; check their access to apps/ and state/");
+        }
         if (!status.lostApps().isEmpty()) {
             summary.row(
                     "LOST",

@@ -27,6 +27,7 @@ public final class FleetJson {
                 .put("ok", status.allServed())
                 .put("settled", status.settled())
                 .put("halted", roster.halt())
+                .put("over_budget", status.overBudget().orElse(null))
                 .put("hostnames", status.hostnames())
                 .put("dark", status.darkHostnames())
                 .put("moving_hostnames", status.movingHostnames())
@@ -49,6 +50,7 @@ public final class FleetJson {
         }
         status.unconfirmed().forEach(json.putArray("unconfirmed_boxes")::add);
         status.reach().edgesAtFault().forEach(json.putArray("edges_at_fault")::add);
+        status.stuckBoxes().forEach(json.putArray("stuck_boxes")::add);
         status.edgeAdvice().forEach(json.putArray("edge_advice")::add);
         status.lostApps().forEach(json.putArray("lost_apps")::add);
         var refused = json.putArray("refused_apps");

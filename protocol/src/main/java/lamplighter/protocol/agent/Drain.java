@@ -83,8 +83,10 @@ final class Drain {
         Roster roster = follower.roster();
         if (judgedEpoch != roster.epoch()) {
             judgedEpoch = roster.epoch();
-            othersFirst = ShutdownQueue.mustWait(roster, member);
+
             heirsExist = !Fitness.of(roster, _ -> false).lastResort().isEmpty();
+            othersFirst =
+                    ShutdownQueue.mustWait(roster, member) || (heirsExist && ShutdownQueue.awaitsHeirs(roster, member));
         }
         return othersFirst && (heirsExist || context.bucketHealth().strained(context.now()));
     }

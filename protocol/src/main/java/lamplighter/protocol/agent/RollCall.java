@@ -10,6 +10,7 @@ import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.link.ReachReports;
 import lamplighter.protocol.state.link.ToBox;
@@ -54,6 +55,9 @@ final class RollCall {
 
     private static final double SLOW_GROWTH = 1.2;
     private static final Duration LONGEST_READ_GAP = Duration.ofSeconds(30);
+    /** Of the budget, for a fleet that hears no edge to look for reports with. */
+    private static final double SHARE_WHILE_STRAINED = 0.007;
+
     private static final Duration CALM = Duration.ofSeconds(10);
     /** Edges call a new box only once it is in the roster, and a whole fleet may be starting. */
     private static final Duration FIRST_CALL_WITHIN = Duration.ofSeconds(12);
@@ -173,7 +177,12 @@ final class RollCall {
      * started together does not make it in waves.
      */
     private void lookForReports() {
-        nextRead = context.now().plus(context.jitter(LONGEST_READ_GAP));
+        Timings fleet = host.roster().timings();
+        Duration affordable = context.bucketHealth().strained(context.now())
+                ? Spans.ofSeconds(
+                        fleet.boxes() / (SHARE_WHILE_STRAINED * fleet.settings().budget()))
+                : Duration.ZERO;
+        nextRead = context.now().plus(context.jitter(Spans.max(LONGEST_READ_GAP, affordable)));
         context.bucket().get(EdgeDirectory.KEY, null, result -> {
             if (result instanceof GetResult.Found found && calling) {
                 reports = ReachReports.in(found, host.roster());

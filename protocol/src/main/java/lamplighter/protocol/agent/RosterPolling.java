@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Scope;
+import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
@@ -71,7 +72,7 @@ final class RosterPolling {
     private void pollEdgeOrBucket() {
         // A small fleet polls more often than marks are written, and can afford to.
         if (awaited.get() != Awaited.NOTHING
-                || context.elapsed(follower.readAt(), LONGEST_UNREAD)
+                || context.elapsed(follower.readAt(), spread(LONGEST_UNREAD))
                 || follower.roster().timings().rosterPoll().compareTo(Timings.MARK_PERIOD) <= 0) {
             poll();
             return;
@@ -108,11 +109,9 @@ final class RosterPolling {
         Timings timings = follower.roster().timings();
         // The whole fleet polls closely at once, so it backs off as calls fail, or it would crowd out the seal itself.
         // A few refusals in a row are only bad luck, and must not send one box to sleep through its deadline.
-        double served = Math.max(
-                context.bucketHealth().choked() ? 0.1 : 0.7,
-                1 - context.bucketHealth().failingShare(context.now()));
+        double served = Math.max(context.bucketHealth().choked() ? 0.1 : 0.7, 1 - failingShare());
         Duration close = Spans.min(timings.rosterPoll(), Spans.times(timings.closePoll(), 1 / (served * served)));
-        LocalTick at = last.plus(Spans.times(period(timings, close), 1 - phase / 10));
+        LocalTick at = last.plus(spread(period(timings, close)));
         if (follower.damage() == null && !isHeldBack()) {
             LocalTick takeoverAt = takeover.at();
             at = at.orEarlier(last.isBefore(takeoverAt) ? takeoverAt : last.plus(close));
@@ -128,7 +127,18 @@ final class RosterPolling {
             }
         }
         next.cancel();
-        next = context.at(at.orEarlier(follower.readAt().plus(LONGEST_UNREAD)), this::pollEdgeOrBucket);
+        next = context.at(at.orEarlier(follower.readAt().plus(spread(LONGEST_UNREAD))), this::pollEdgeOrBucket);
+    }
+
+    /** Boxes that read together once must not do so for good. */
+    private Duration spread(Duration period) {
+        return Spans.times(period, 1 - phase / 10);
+    }
+
+    /** A brown-out fails some calls however few are made, and polling less would only put off the news. */
+    private double failingShare() {
+        BucketHealth health = context.bucketHealth();
+        return health.isSlow() ? health.throttledShare() : health.failingShare(context.now());
     }
 
     private Duration period(Timings timings, Duration close) {

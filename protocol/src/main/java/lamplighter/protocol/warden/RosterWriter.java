@@ -165,6 +165,8 @@ final class RosterWriter {
             writing = null;
             placedAt = LocalTick.LONG_AGO;
             if (!landed) {
+                written = null; // Wardens that list at the same moment write equal marks.
+
                 context.report(Event.ROSTER_CONTENDED, "another node wrote the roster first");
             } else {
                 announce(head, change);

@@ -23,6 +23,7 @@ import lamplighter.protocol.warden.detection.BeatTable;
 import lamplighter.protocol.warden.detection.LoadReader;
 import lamplighter.protocol.warden.placement.Fitness;
 import lamplighter.protocol.warden.placement.Loads;
+import lamplighter.protocol.warden.placement.MoveSchedule;
 import lamplighter.protocol.warden.placement.Placement;
 import lamplighter.protocol.warden.placement.Standbys;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class SlotAssigner {
     private final Loads loads;
     private final LoadReader reader;
     private final Rebalancer rebalancer;
+    private final MoveSchedule schedule = new MoveSchedule();
 
     private LocalTick lastJoin;
     private Set<Integer> suspects = Set.of();
@@ -88,10 +90,17 @@ final class SlotAssigner {
 
         // The first heirs are named from the whole fleet. Boxes that have just come through the throttle beat slowly.
         Predicate<Member> overdue = member -> !next.isUnplaced() && table.isOverdue(member);
-        Fitness fitness = Fitness.of(next, overdue);
+        boolean movesWait = schedule.movesWait(
+                context.bucketHealth().strained(context.now())
+                        && next.members().stream().anyMatch(table::isSuspect),
+                context.now());
+        Fitness fitness =
+                movesWait ? MoveSchedule.withoutDrains(next, Fitness.of(next, overdue)) : Fitness.of(next, overdue);
         int[] heirs = Placement.heirs(next, fitness, loads);
         rebalancer.note(members);
-        return heirs.length == 0 && members.size() == 0 && leading ? rebalancer.step(next, fitness) : heirs;
+        return heirs.length == 0 && members.size() == 0 && leading && !movesWait
+                ? rebalancer.step(next, fitness)
+                : heirs;
     }
 
     /** Whether a member has fallen silent since the last call. */

@@ -3,7 +3,6 @@ package lamplighter.protocol.agent.slots;
 import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.Write;
@@ -12,7 +11,6 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
-import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.roster.Member;
 
 /**
@@ -51,6 +49,7 @@ final class BindingAccess {
     private final Context context;
     private final Runnable beatSoon;
     private Scheduler.Timer next = Scheduler.Timer.NONE;
+    private LocalTick throttledAt = LocalTick.LONG_AGO;
     private LocalTick passedAt = LocalTick.LONG_AGO;
     private boolean anyIsStuck;
     private boolean testing;
@@ -104,13 +103,9 @@ final class BindingAccess {
         }
     }
 
-    /** How many times as long a call must fail to show anything. A bucket that also throttles beats is only busy, as a rule. */
+    /** How many times as long a call must fail to show anything. A busy bucket throttles at random. */
     int patience() {
-        BucketHealth health = context.bucketHealth();
-        return health.throttling(context.now())
-                        && !context.elapsed(health.writes().failedAt(), Deadlines.REBOUND)
-                ? 3
-                : 1;
+        return context.elapsed(throttledAt.orLater(context.bucketHealth().bindingThrottledAt()), LEAST_GAP) ? 1 : 3;
     }
 
     private Duration forTheFleet(double shareOfSpare) {
@@ -133,7 +128,9 @@ final class BindingAccess {
         next = context.after(tries < TRIES ? gap : Spans.max(gap, LATER_TRIES), () -> attempt(call));
         long before = answered;
         send(call, result -> {
-            if (answered == before && !(result instanceof Failure)) {
+            if (result instanceof Failure failure) {
+                throttledAt = failure.kind() == Failure.Kind.THROTTLED ? context.now() : throttledAt;
+            } else if (answered == before) {
                 answered++;
                 tries = 0;
                 next.cancel();

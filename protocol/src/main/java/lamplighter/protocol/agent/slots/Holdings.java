@@ -319,6 +319,7 @@ public final class Holdings {
     /** @param steadySince since when no beat has had to wait out an outage */
     public void beatLanded(LocalTick steadySince) {
         writeProbe.beatLanded();
+        budget.slowBeatsIfNeeded();
         context.scheduler().execute(() -> reviewAccess(steadySince));
     }
 

@@ -61,7 +61,12 @@ final class OpenSlots {
         long most = Math.max(
                 2L * Math.ceilDiv(roster.slots(), boxes),
                 (long) roster.timings().spareRate() / boxes);
-        if (context.bucketHealth().isSlow() && open.size() > most) {
+        if (!open.isEmpty()
+                && context.bucketHealth().isSlow()
+                && roster.standbysSince(Roster.EMPTY)
+                                .filter(roster::isOpenToAll)
+                                .count()
+                        > most) {
             // All boxes' reads would fill a slow bucket, and hold up the standbys that are named.
             open.removeIf(slot -> !roster.lacksStandby(slot));
         }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,8 +27,10 @@ import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.SlotCounts;
+import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.link.ReachReports;
 import lamplighter.protocol.state.roster.Departure;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.warden.placement.Headroom;
 
@@ -113,6 +116,20 @@ public record Status(
     /** Whether every app would also answer. */
     public boolean allWell() {
         return allServed() && failingApps().isEmpty() && refusedApps.isEmpty() && lostApps.isEmpty();
+    }
+
+    /** Which deadline the fleet could miss, if it has outgrown its budget, and the budget that would do. */
+    public Optional<String> overBudget() {
+        return new Deadlines(roster.timings(), roster.slots()).objection();
+    }
+
+    /** The boxes that beat, and cannot write bindings. */
+    public List<String> stuckBoxes() {
+        return roster.members().stream()
+                .filter(Member::isStuck)
+                .map(Member::box)
+                .sorted()
+                .toList();
     }
 
     public List<Headroom.Pool> pools() {

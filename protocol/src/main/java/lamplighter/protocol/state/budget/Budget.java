@@ -52,6 +52,7 @@ public final class Budget {
     private double releaseShare;
     private double fleetBacklog;
     private double backlogToShare;
+    private LocalTick sealDueAt = LocalTick.LONG_AGO;
     private LocalTick wokenAt = LocalTick.LONG_AGO;
     private LocalTick inStepAt = LocalTick.LONG_AGO;
     private LocalTick backlogAt = LocalTick.LONG_AGO;
@@ -63,7 +64,7 @@ public final class Budget {
         this.timings = timings;
         for (Priority priority : Priority.values()) {
             Runnable spent = switch (priority) {
-                case CLAIM, RELEASE -> this::moved;
+                case CLAIM, RELEASE -> this::slowBeatsIfNeeded;
                 case COMMIT -> () -> borrowed(fairShare());
                 case HOUSEKEEPING -> () -> borrowed(1);
             };
@@ -145,7 +146,10 @@ public final class Budget {
      * again in each second in which nothing holds it back.
      */
     private double catchingUp() {
-        if (!isLastToFinish()) {
+        if (sealsGoFirst()) {
+            inStepAt = context.now();
+            return 1;
+        } else if (!isLastToFinish()) {
             inStepAt = context.now();
             double share = Math.max(claimShare, fairShare());
             double inStep = share * fleetBacklog();
@@ -180,18 +184,29 @@ public final class Budget {
         if (!context.elapsed(health.returnedAt().orEarlier(wokenAt), Deadlines.KNOWN_AFTER_OUTAGE)) {
             return fleet.brownOutRate(fleet.closePoll().dividedBy(2));
         }
-        return fleet.brownOutRate(health.isSealDue() ? fleet.closePoll() : fleet.rosterPoll());
+        return fleet.brownOutRate(sealsGoFirst() ? fleet.closePoll() : fleet.rosterPoll());
+    }
+
+    /** On a slow bucket, from when a seal is due until every box has had its turn to read of it. */
+    private boolean sealsGoFirst() {
+        sealDueAt = health.isSealDue() ? context.now() : sealDueAt;
+        return health.isSlow() && !context.elapsed(sealDueAt, timings.get().closePoll());
     }
 
     private double fairShare() {
         return 1.0 / Math.max(1, timings.get().boxes());
     }
 
-    /** The brown-out's spare rate counts on beats that have slowed down. */
-    private void moved() {
-        if (health.isSlow() && fleetNeeds().compareTo(WORTH_LONGER_LEASES) > 0) {
+    /** At each move and each beat. The brown-out's spare rate counts on beats that have slowed down, those of idle boxes too. */
+    public void slowBeatsIfNeeded() {
+        if (health.isSlow() && (fleetNeeds().compareTo(WORTH_LONGER_LEASES) > 0 || quietLoadFillsABrownOut())) {
             health.expectThrottling(context.now());
         }
+    }
+
+    private boolean quietLoadFillsABrownOut() {
+        Timings noBoxes = new Timings(timings.get().settings(), 0);
+        return noBoxes.spareRate() - timings.get().spareRate() > noBoxes.brownOutRate();
     }
 
     private void borrowed(double share) {

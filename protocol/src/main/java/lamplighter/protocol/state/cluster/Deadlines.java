@@ -26,17 +26,29 @@ public record Deadlines(Timings timings, int slots) {
     private static final int BEATS_PER_PAGE = 1000;
     private static final int REQUESTS_PER_CLAIM = 2;
 
+    /** A binding with all the commits that it may hold, encoded. The rest of its state lies in pages, which no claim touches. */
+    public static final int BYTES_PER_BINDING = 12 << 10;
+
+    /** What one box is taken to read, decode, encode and write in a second. */
+    private static final double BYTES_PER_BOX = 50e6;
+
+    /** Of a brown-out's calls. The rest fail, and are made again. */
+    private static final double ANSWERED_IN_A_BROWN_OUT = 0.9;
+
     public enum Case {
         /** The store's clock has also stepped, so that no beat can be dated and each must be watched for its lease. */
-        SOUND_BUCKET("all boxes but one die", 100),
-        BROWN_OUT("a third of the boxes die in a brown-out", 600);
+        SOUND_BUCKET("all boxes but one die", 100, 1),
+        SITE_IN_A_BROWN_OUT("a third of the boxes die in a brown-out", 600, 1 / 3.0),
+        FLEET_IN_A_BROWN_OUT("all boxes but one die in a brown-out", 600, 1);
 
         private final String text;
         private final Duration call;
+        private final double deadShare;
 
-        Case(String text, long callMillis) {
+        Case(String text, long callMillis, double deadShare) {
             this.text = text;
             call = Duration.ofMillis(callMillis);
+            this.deadShare = deadShare;
         }
     }
 
@@ -59,32 +71,36 @@ public record Deadlines(Timings timings, int slots) {
         boolean sound = trouble == Case.SOUND_BUCKET;
         Duration lease = sound ? timings.lease() : Timings.LONGEST_LEASE;
         Duration listing = trouble.call.multipliedBy(Math.max(1, Math.ceilDiv(timings.boxes(), BEATS_PER_PAGE)));
-        Duration grace = sound ? timings.grace() : timings.longestGrace();
-        double deadShare = sound ? 1 : 1 / 3.0;
-        double claimRate = sound ? new Timings(timings.settings(), 1).spareRate() : timings.brownOutRate();
-        // Seals wait for nothing but the beats, which claims and polls must also leave room for.
-        double sealRate = sound ? claimRate : claimRate + timings.boxes() / Spans.seconds(timings.rosterPoll());
-
+        double answered = sound ? 1 : ANSWERED_IN_A_BROWN_OUT;
+        int dead = (int) (trouble.deadShare * timings.boxes());
+        double orphans = trouble.deadShare * slots;
+        var survivors = new Timings(timings.settings(), Math.max(1, timings.boxes() - dead));
+        double rate = sound ? survivors.spareRate() : answered * survivors.brownOutRate();
         var steps = new EnumMap<Step, Duration>(Step.class);
         steps.put(Step.BEAT_OVERDUE, timings.beatPeriod(lease, !sound).plus(Timings.BEAT_SLACK));
         steps.put(Step.MARK_LATE, Timings.MARK_LATE);
-        steps.put(Step.FIRST_TAKEOVER, timings.takeoverDelay(timings.boxes()));
+        steps.put(Step.FIRST_TAKEOVER, timings.takeoverDelay(dead));
         Duration watchBegan = sum(steps, Step.FIRST_TAKEOVER).plus(listing);
         steps.put(
                 Step.SEAL_DUE,
-                Spans.max(Timings.MARK_PERIOD.plus(listing), lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
-        steps.put(Step.SECOND_TAKEOVER, timings.takeoverDelay(timings.boxes()));
-        steps.put(Step.GRACE, grace);
+                Spans.max(
+                        sound ? Timings.MARK_PERIOD.plus(listing) : Timings.MARK_LATE,
+                        lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
+        steps.put(Step.SECOND_TAKEOVER, timings.takeoverDelay(dead));
+        steps.put(Step.GRACE, Spans.times(timings.grace(), 1 / (answered * answered)));
         Duration unwatched = watchBegan.plus(lease).minus(sum(steps, Step.GRACE));
         steps.put(Step.REST_OF_THE_WATCH, sound ? Spans.max(Duration.ZERO, unwatched) : Duration.ZERO);
-        steps.put(Step.SEALS, trouble.call.plus(Spans.ofSeconds(deadShare * timings.boxes() / sealRate)));
+        steps.put(Step.SEALS, trouble.call.plus(Spans.ofSeconds(dead / rate)));
         steps.put(Step.ROSTER_WRITE, trouble.call);
-        steps.put(Step.LAST_POLL, sound ? Duration.ZERO : timings.closePoll().plus(trouble.call));
+        steps.put(
+                Step.LAST_POLL,
+                survivors.boxes() == 1 ? Duration.ZERO : timings.closePoll().plus(trouble.call));
+        double byRequests = REQUESTS_PER_CLAIM * orphans / rate;
+        double byBytes =
+                REQUESTS_PER_CLAIM * orphans * BYTES_PER_BINDING / (answered * survivors.boxes() * BYTES_PER_BOX);
         steps.put(
                 Step.CLAIMS,
-                trouble.call
-                        .multipliedBy(REQUESTS_PER_CLAIM)
-                        .plus(Spans.ofSeconds(REQUESTS_PER_CLAIM * deadShare * slots / claimRate)));
+                trouble.call.multipliedBy(REQUESTS_PER_CLAIM).plus(Spans.ofSeconds(Math.max(byRequests, byBytes))));
         return steps;
     }
 
@@ -103,14 +119,14 @@ public record Deadlines(Timings timings, int slots) {
                 .findFirst()
                 .map(trouble ->
                         ("with %d boxes and %d slots, if %s, the deaths are known in %s and the orphans rebound in"
-                                        + " %s, against the promised 45 s and 60 s; that needs budget=%d")
+                                        + " %s, against the promised 45 s and 60 s; %s")
                                 .formatted(
                                         timings.boxes(),
                                         slots,
                                         trouble.text,
                                         Spans.text(known(trouble)),
                                         Spans.text(rebound(trouble)),
-                                        leastBudget()));
+                                        remedy()));
     }
 
     /** Whether these miss a deadline by more than those did. A fleet that has outgrown its budget may still be tuned. */
@@ -120,11 +136,13 @@ public record Deadlines(Timings timings, int slots) {
 
     /** How far the slots may grow, up to the limit, and miss no deadline by more than these do. At least 1. */
     public int mostSlots(int limit) {
-        int most = limit;
-        while (most > Math.max(1, slots) && new Deadlines(timings, most).missesMoreThan(this)) {
-            most--;
+        int fits = Math.min(limit, Math.max(1, slots));
+        for (int step = Integer.highestOneBit(limit); step > 0; step /= 2) {
+            if (step <= limit - fits && !new Deadlines(timings, fits + step).missesMoreThan(this)) {
+                fits += step;
+            }
         }
-        return most;
+        return fits;
     }
 
     private Duration overrun(Case trouble) {
@@ -133,13 +151,15 @@ public record Deadlines(Timings timings, int slots) {
                 Spans.max(known(trouble).minus(KNOWN), rebound(trouble).minus(REBOUND)));
     }
 
-    /** To the next hundred. */
-    private int leastBudget() {
+    /** The least budget that would do, to the next hundred. */
+    private String remedy() {
         int budget = Math.ceilDiv(timings.settings().budget(), 100) * 100;
         while (budget < Settings.MOST_BUDGET && !withBudget(budget).areKept()) {
             budget += 100;
         }
-        return budget;
+        return withBudget(Math.min(budget, Settings.MOST_BUDGET)).areKept()
+                ? "that needs budget=" + budget
+                : "no budget is enough, since one box cannot read and write so many bindings in time";
     }
 
     private Deadlines withBudget(int budget) {

@@ -87,6 +87,12 @@ public final class Takeover {
             // Seals are late because they are many, and each box that steps in makes them later.
             return markDue().plus(delay).plus(IN_A_CROWD);
         }
+        if (seal != null
+                && rank >= Wardens.COUNT
+                && context.bucketHealth().isSlow()
+                && inTouchSince().isBefore(follower.mark().writtenAbout())) {
+            seal = seal.plus(IN_A_CROWD); // Whoever renews the mark is making them as fast as the bucket allows.
+        }
         return (seal == null ? markDue() : markDue().orEarlier(seal)).plus(delay);
     }
 

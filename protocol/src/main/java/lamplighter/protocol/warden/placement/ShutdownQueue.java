@@ -42,9 +42,19 @@ public final class ShutdownQueue {
 
     /** Until the roster shows that this member drains, it may not show how many others do. */
     public static boolean mustWait(Roster roster, Member member) {
-        return roster.members().size() > 1
-                && roster.slots() > slotsAtOnce(roster)
+        return hasQueue(roster)
                 && (member.state() != BoxState.DRAINING || queued(roster).contains(member.number()));
+    }
+
+    /** Whether the wardens have yet to give the member its turn, which they do by naming other heirs. */
+    public static boolean awaitsHeirs(Roster roster, Member member) {
+        return hasQueue(roster)
+                && member.handingOver() == 0
+                && Shares.byIndex(roster)[roster.indexOf(member.number())] > 0;
+    }
+
+    static boolean hasQueue(Roster roster) {
+        return roster.members().size() > 1 && roster.slots() > slotsAtOnce(roster);
     }
 
     /** As many as there are spare requests a second. A brown-out moves those in about 15 s. */

@@ -29,6 +29,39 @@ class DeadlinesTest {
     }
 
     @Test
+    void theWorstCaseOfThreeThousandBoxesFitsTheDeadlines() {
+        assertThat(of(Settings.DEFAULT, 3000, SLOTS).objection()).isEmpty();
+    }
+
+    /** Their claims alone fill a brown-out for 40 s, after a lease of 20. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 600})
+    void sixteenThousandSlotsNeedALargerBudget(int boxes) {
+        assertThat(of(Settings.DEFAULT, boxes, 2 * SLOTS).objection().orElseThrow())
+                .contains("in a brown-out", "needs budget=");
+    }
+
+    @Test
+    void noBudgetLetsOneBoxClaimMoreBytesThanItCanMove() {
+        assertThat(of(Settings.DEFAULT.withBudget(Settings.MOST_BUDGET), 600, 100_000)
+                        .objection()
+                        .orElseThrow())
+                .contains("no budget is enough");
+    }
+
+    /** Its standbys have read, so a seal for each box and a write for each slot are left, and 2 s to make them in. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 1000, 3000})
+    void theMostSlotsKeepTheDeadlinesAndLetALostSiteBeClaimedAsItsLeasesEnd(int boxes) {
+        int most = of(Settings.DEFAULT, boxes, 1).mostSlots(1 << 22);
+
+        assertThat(of(Settings.DEFAULT, boxes, most).objection()).isEmpty();
+        assertThat(of(Settings.DEFAULT, boxes, most + 1).objection()).isPresent();
+        assertThat((boxes + most) / 3.0 / new Timings(Settings.DEFAULT, 2 * boxes / 3).spareRate())
+                .isLessThan(2);
+    }
+
+    @Test
     void tooManySlotsOrTooSmallABudgetMissOne() {
         Deadlines usual = of(Settings.DEFAULT, 600, SLOTS);
 
@@ -51,12 +84,12 @@ class DeadlinesTest {
 
     @Test
     void aFleetThatHasOutgrownItsBudgetMayStillBeTuned() {
-        Deadlines grown = of(Settings.DEFAULT, 3000, SLOTS);
+        Deadlines grown = of(Settings.DEFAULT, 4000, SLOTS);
 
         assertThat(grown.objection()).isPresent();
-        assertThat(of(Settings.DEFAULT.withWitness(true), 3000, SLOTS).missesMoreThan(grown))
+        assertThat(of(Settings.DEFAULT.withRebalance(false), 4000, SLOTS).missesMoreThan(grown))
                 .isFalse();
-        assertThat(of(Settings.DEFAULT.withBudget(3500), 3000, SLOTS).missesMoreThan(grown))
+        assertThat(of(Settings.DEFAULT.withBudget(3200), 4000, SLOTS).missesMoreThan(grown))
                 .isFalse();
     }
 

@@ -23,6 +23,7 @@ import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.WriteTrouble;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.DefinitionCommand;
@@ -43,7 +44,7 @@ final class BystandersUndisturbed extends Checker {
 
     private record Held(int slot, long generation) {}
 
-    /** The tenures whose slots have had another heir, or an order to hand over. */
+    /** The tenures whose slots have had another heir, an order to hand over, or an owner that could not write them. */
     private final Set<Held> mayLeave = new HashSet<>();
 
     /** By slot: the orders that its owner may have read. Unlike the binding, it keeps those that damage has taken away. */
@@ -74,10 +75,29 @@ final class BystandersUndisturbed extends Checker {
 
     @Override
     public void rosterWritten(Roster before, Roster after) {
+        if (after.members().stream().anyMatch(Member::isStuck)) {
+            noteUnwritable(after);
+        }
         for (Roster.Move move : after.movesSince(before)) {
             Binding binding = history.binding(move.slot());
             if (binding != null && binding.owner() != null) {
                 mayLeave.add(new Held(move.slot(), binding.generation()));
+            }
+        }
+    }
+
+    /** The box's own word is not enough: its path to the bucket must truly be faulty. */
+    private void noteUnwritable(Roster roster) {
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            Binding binding = history.binding(slot);
+            IncarnationHistory life = history.owner(slot);
+            WriteTrouble said = life == null ? null : life.lastBeat().load().trouble();
+            if (binding != null
+                    && life != null
+                    && said != null
+                    && said.stuck()
+                    && life.agent().machine().uplink().openSince() > now()) {
+                mayLeave.add(new Held(slot, binding.generation()));
             }
         }
     }

@@ -202,6 +202,13 @@ abstract class Incident {
                 .anyMatch(member -> member.incarnation().equals(life.incarnation()));
     }
 
+    int slotsServed() {
+        return fleet.boxes().stream()
+                .filter(box -> box.process().isAlive())
+                .mapToInt(box -> box.agent().wouldServe().size())
+                .sum();
+    }
+
     boolean serves(BoxMachine box) {
         return !box.agent().wouldServe().isEmpty();
     }

@@ -10,10 +10,7 @@ import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.beat.Beat;
-import lamplighter.protocol.state.catalog.CatalogHead;
-import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Settings;
-import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -51,31 +48,6 @@ class KnownGapsTest extends Incident {
 
     private boolean within(double limit, BooleanSupplier condition) {
         return fleet.runUntil(condition, seconds(limit));
-    }
-
-    /** It does not miss in every draw, so there are several. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K21-many-slots-in-a-brown-out.md", withExceptions = Gap.class)
-    void sixteenThousandSlotsOutlastTheLossOfSitesInABrownOut() {
-        for (int apart = 26; apart >= 22; apart--) {
-            settle(600, 0, 16_384, Settings.DEFAULT);
-            worstBrownOut();
-            runFor(5);
-            pool(0).forEach(Machine::powerOff);
-            runFor(apart);
-            pool(1).forEach(Machine::powerOff);
-            pool(2).subList(0, 150).forEach(Machine::powerOff);
-
-            runWatchedBy("ReboundIn60", 70);
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K20-third-of-3000-boxes.md", withExceptions = Gap.class)
-    void theWorstCaseOfThreeThousandBoxesFitsTheDeadlines() {
-        var deadlines = new Deadlines(new Timings(Settings.DEFAULT, 3000), CatalogHead.DEFAULT_SLOTS);
-
-        demand(deadlines.rebound(Deadlines.Case.BROWN_OUT).compareTo(Deadlines.REBOUND) <= 0, "the sum is within 60 s");
     }
 
     /** It misses by little, and not in every draw, so there are several. */

@@ -91,7 +91,7 @@ class ReleaseThroughTheBeatTest extends Incident {
 
         runFor(55);
 
-        assertThat(served()).isEqualTo(SLOTS);
+        assertThat(slotsServed()).isEqualTo(SLOTS);
     }
 
     @Test
@@ -125,7 +125,7 @@ class ReleaseThroughTheBeatTest extends Incident {
         runFor(120);
 
         assertThat(history.roster().members()).allMatch(Member::isStuck);
-        assertThat(served()).isEqualTo(SLOTS);
+        assertThat(slotsServed()).isEqualTo(SLOTS);
         assertThat(count(Event.DISOWNED)).isZero();
     }
 
@@ -137,7 +137,7 @@ class ReleaseThroughTheBeatTest extends Incident {
         post();
 
         complete(fleet.operator().drain(stuck.name()));
-        runUntil(() -> !serves(stuck) && served() == SLOTS);
+        runUntil(() -> !serves(stuck) && slotsServed() == SLOTS);
 
         assertThat(count(Event.DIED)).isZero();
     }
@@ -156,7 +156,7 @@ class ReleaseThroughTheBeatTest extends Incident {
 
         runFor(90); // ReboundIn60 watches.
 
-        assertThat(served()).isEqualTo(4096);
+        assertThat(slotsServed()).isEqualTo(4096);
         assertThat(stopped).noneMatch(this::serves);
     }
 
@@ -173,11 +173,5 @@ class ReleaseThroughTheBeatTest extends Incident {
 
     private static void lose(BoxMachine box, String calls) {
         box.uplink().delayRequests(calls, FOR_GOOD, FOR_GOOD);
-    }
-
-    private int served() {
-        return fleet.boxes().stream()
-                .mapToInt(box -> box.agent().wouldServe().size())
-                .sum();
     }
 }
