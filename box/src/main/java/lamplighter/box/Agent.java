@@ -18,9 +18,9 @@ import lamplighter.node.Role;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.doctor.StoreCheck;
 import lamplighter.protocol.agent.Box;
+import lamplighter.protocol.agent.FailoverWarmUp;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.Memory;
-import lamplighter.protocol.agent.ReceiptWarmUp;
 import lamplighter.protocol.agent.Surroundings;
 import lamplighter.protocol.agent.apps.AppGuard;
 import lamplighter.protocol.agent.apps.AppHost;
@@ -120,7 +120,7 @@ public final class Agent implements AutoCloseable {
         var _ = acting.thenRunAsync(
                 () -> TargetCheck.startOnBox(node.context(), node.buckets(), settings.name(), box::roster),
                 node.context().scheduler());
-        side.scheduler().execute(() -> ReceiptWarmUp.run(profile, new KeySigner(identity)));
+        side.scheduler().execute(() -> FailoverWarmUp.run(profile, new KeySigner(identity)));
 
         LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
     }

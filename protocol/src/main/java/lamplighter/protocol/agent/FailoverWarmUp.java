@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import lamplighter.protocol.kernel.Signer;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Settings;
@@ -23,9 +24,9 @@ import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.state.roster.RosterUpdate;
 import lamplighter.protocol.state.roster.Signed;
 
-/** Handles receipts of a made-up cluster once, so that a box's first real one does not wait for its codecs to be built. */
-public final class ReceiptWarmUp {
-    private ReceiptWarmUp() {}
+/** Handles the receipts and a binding of a made-up cluster once, so that a first failover does not wait for codecs to be built. */
+public final class FailoverWarmUp {
+    private FailoverWarmUp() {}
 
     /** It sends nothing and keeps nothing, so any thread may run it. */
     public static void run(Profile profile, Signer key) {
@@ -47,6 +48,13 @@ public final class ReceiptWarmUp {
         var _ = Wire.toBox(Wire.encode(new ToBox.RosterAnswer(0, update)));
         var _ = Wire.toBox(Wire.encode(new ToBox.Sealed(seals)));
         var _ = update.receipt().read(Receipt.Revision.class, head);
+
+        // A new slot is claimed unread, so a box may never have decoded one.
+        Binding binding = Binding.blank(0, "", never)
+                .next("")
+                .claim(self.asOwner(), roster, "", never)
+                .finish();
+        var _ = Binding.decode(0, binding.replacing(null).body());
 
         var expected = new ExpectedRoster(() -> roster);
         seals.read(Receipt.Seals.class, head)
